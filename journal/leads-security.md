@@ -17,5 +17,5 @@
 | A partitioned member serves such a connection between its return and its restart (S29) | Read | Not refuted. The grant keys are replaced again afterwards, and the procedure blocks the host's address |
 | An unlisted `etcd.crt` at a shared address, or at a name that ends in a dot (S2, S28) | Read | A documented limit of etcd, which refuses only serial numbers and addresses. `--certificate` revokes it |
 | A node that missed a revocation returns its records, and 3 such machines accept a fence (S3, S32, S33) | Read | It returns only what the host could read before. The fence needs 4 lost machines, which is outside the promises. Shared certificates are untried |
-| One user's many connections can exhaust a server's memory (S5, M13) | Read: each connection may hold an incomplete frame of 64 MiB, and no budget covers it | Not refuted, and not fixed. It takes a modified client with a valid key, which `user revoke` ends |
+| One user's many connections can exhaust a server's memory (S5, M13) | A new test with 24 incomplete requests | Reproduced, and open as M45 |
 | `GetNodeStatsRequest` drops caches without an audit line (S26) | Read | A documented limit. It needs the admin role, and reads and changes no stored data |

@@ -26,7 +26,7 @@ Status: fixed.
   - Until the erasure, the first row waits for the search of all regions, and the sites are read twice. `ScanClient::open_scan()` of the C++ API blocks for it.
   - The list takes 8 bytes per private record, which the least memory limit counts, and each of a dataset's tasks receives it.
   - The carriers take 24 bytes per record, within an eighth of the memory limit. A query with more records repeats its search until no withdrawal overlaps it, which is
-    [H170](H170-large-query-waits-for-withdrawal-series.md). H144's script takes 47 to 49 s of its 50, against 24 s before S58; two runs on a loaded host.
+    [H170](H170-large-query-waits-for-withdrawal-series.md). H144's script took 47 and 49 s, against 24 s before S58, and 26 s with H144's second fix; single runs on a loaded host.
   - `BatchPlan` and `UsageOperator` gain a field each.
 
 **Regression tests.**

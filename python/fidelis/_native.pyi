@@ -137,7 +137,17 @@ Ranges = dict[str, list[tuple[int, int]]]
 KeyVersions = dict[str, tuple[int, bool]]
 # As DatasetPlan in src/query/output/arrays/dataset_plan.h.
 DatasetPlan = tuple[
-    bytes, list[str], list[str], KeyVersions, list[float], bool, bytes | None, set[int], list[str], dict[str, bytes]
+    bytes,
+    list[str],
+    list[str],
+    KeyVersions,
+    list[float],
+    bool,
+    bytes | None,
+    set[int],
+    list[str],
+    dict[str, bytes],
+    list[str],
 ]
 
 class RowIndex:

@@ -24,10 +24,10 @@ namespace nb = nanobind;
 using PlainRanges = std::map<std::string, std::vector<std::pair<int64_t, int64_t>>>;
 using PlainExtents =
     std::pair<uint32_t, std::map<std::string, std::tuple<uint8_t, uint32_t, bool>>>;
-using PlainPlan =
-    std::tuple<nb::bytes, std::vector<std::string>, std::vector<std::string>, KeyVersions,
-               std::vector<double>, bool, std::optional<nb::bytes>, std::set<uint64_t>,
-               std::vector<std::string>, std::map<std::string, nb::bytes>>;
+using PlainPlan = std::tuple<nb::bytes, std::vector<std::string>, std::vector<std::string>,
+                             KeyVersions, std::vector<double>, bool, std::optional<nb::bytes>,
+                             std::set<uint64_t>, std::vector<std::string>,
+                             std::map<std::string, nb::bytes>, std::vector<std::string>>;
 
 struct DatasetIndex : RowIndex {
   /// The listed samples that `batch_names` have, after reading their file.
@@ -111,15 +111,18 @@ PlainPlan convert_plan(const DatasetIndex& index) {
           variants,
           plan.optional_attempt_ids,
           plan.filter_names,
-          private_site_keys};
+          private_site_keys,
+          plan.renamed_key_names};
 }
 
 DatasetPlan restore_plan(const PlainPlan& plain) {
   const auto& [token, contig_order, batch_names, key_versions, site_sizes, has_implicit_info_keys,
-               variants, optional_attempt_ids, filter_names, private_site_keys] = plain;
+               variants, optional_attempt_ids, filter_names, private_site_keys, renamed_key_names] =
+      plain;
   DatasetPlan plan{{}, contig_order, batch_names, key_versions, site_sizes, has_implicit_info_keys};
   plan.optional_attempt_ids = optional_attempt_ids;
   plan.filter_names = filter_names;
+  plan.renamed_key_names = renamed_key_names;
   for (const auto& [name, bytes] : private_site_keys) {
     std::vector<uint64_t> keys(bytes.size() / sizeof(uint64_t));
     std::copy_n(bytes.c_str(), std::span(keys).size_bytes(), reinterpret_cast<char*>(keys.data()));

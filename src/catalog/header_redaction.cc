@@ -6,9 +6,7 @@
 
 #include "base/text.h"
 #include "catalog/batch_origins.h"
-#include "matrix/record_schema.h"
 #include "model/header_line.h"
-#include "model/info_keys.h"
 #include "model/renamed_id.h"
 
 namespace fidelis {
@@ -82,15 +80,11 @@ bool defines_key(const HeaderLine& line) {
   return line.get_kind() == "INFO" || line.get_kind() == "FORMAT";
 }
 
-/// Returns the ID of `line` if that can be replaced, or else "". Queries interpret the excepted
-/// ones.
+/// Returns the ID of `line` if that can be replaced, or else "".
 std::string_view find_replaceable_id(const HeaderLine& line) {
   if (!defines_key(line) && line.get_kind() != "FILTER" && line.get_kind() != "ALT") return "";
   const std::string_view id = line.find_attribute("ID");
-  return id == "PASS" || id == "NON_REF" || id == "*" || id == kMinDepthFieldName ||
-                 is_structural_info_key(id)
-             ? ""
-             : id;
+  return is_interpreted_id(id) ? "" : id;
 }
 
 /// Whether an INFO or FORMAT key has the dictionary index of the FILTER `id`, and so its name.
@@ -104,12 +98,6 @@ bool is_key_name(std::string_view header_text, std::string_view id) {
 bool is_short_number(std::string_view name) {
   constexpr size_t kMaxDigitCount = 6;
   return name.size() <= kMaxDigitCount && take_prefix(name, "0123456789") == name;
-}
-
-/// In an ID such as AF_EUR or INS:ME, a few capitals are a standard abbreviation.
-bool is_abbreviation(std::string_view name) {
-  constexpr size_t kMaxLetterCount = 3;
-  return name.size() <= kMaxLetterCount && take_prefix(name, "ABCDEFGHIJKLMNOPQRSTUVWXYZ") == name;
 }
 
 std::string make_renamed_id(std::string_view batch_name, std::string_view line_text) {

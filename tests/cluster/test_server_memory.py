@@ -368,3 +368,23 @@ def test_recovery_of_large_batch_fits_memory(directory, start_cluster):
         f"peak_rss_mib={peak_mib} with limit_mib={limit_mib:.0f} for chunk_count={chunk_count}, "
         f"which is {chunk_count / CONSORTIUM_CHUNK_COUNT:.0%} of 300 TB"
     )
+
+
+@pytest.mark.xfail(reason="M45", raises=AssertionError, strict=True)
+def test_incomplete_requests_of_one_user_are_bounded(cluster):
+    """Each connection sends a request without its last byte. docs/internals/format/wire.md lets the
+    large requests of all users share 512 MiB.
+    """
+    name = f"fidelis.proto.{METHOD}".encode()
+    message = bytes(48 << 20)
+    sizes = (len(name), 0, len(message) + 1, 0)
+    header = FRAME_HEADER.pack(b"FD", WIRE_VERSION, REQUEST_KIND, 0, *sizes, 1)
+    credentials = add_user(cluster, "reader", "reader") / "user"
+    start_mib = read_peak_mib(cluster)
+    with contextlib.ExitStack() as exit_stack:
+        for _ in range(24):
+            connection = open_connection(cluster, "coordinator", credentials)
+            # A server that bounds them closes the connection, or stops reading it.
+            with contextlib.suppress(OSError):
+                exit_stack.enter_context(connection).sendall(header + name + message)
+        assert read_peak_mib(cluster) - start_mib < 640

@@ -19,6 +19,7 @@
 #include "model/sample_runs.h"
 #include "query/exec/scan_execution.h"
 #include "query/plan/block_span_check.h"
+#include "query/plan/renamed_keys.h"
 
 namespace fidelis {
 namespace {
@@ -320,6 +321,9 @@ Result<ScanSnapshot> fetch_plan(ScanResources& resources, const ScanRequest& req
   FIDELIS_TRY(check_field_names(request, snapshot.format_keys));
   snapshot.batches = FIDELIS_TRY(load_batches(resources, request, *response.mutable_batches()));
   apply_store_naming(snapshot);
+  // A dataset's chunk is checked against the keys of its opening.
+  if (const auto& names = request.field_names; names && request.key_versions.empty())
+    FIDELIS_TRY(check_renamed_keys(snapshot, KeyKind::kFormat, *names, *names));
   const auto plan_request = std::make_shared<const proto::PlanScanRequest>(std::move(message));
   for (int index = 0; ScanBatch & batch : snapshot.batches) {
     batch.grants = FIDELIS_TRY(BatchGrants::parse_grants(
@@ -454,7 +458,7 @@ Status check_info_key_names(const ScanSnapshot& snapshot, std::span<const std::s
                       "unknown INFO key \"{}\" in the selected batches{}", name,
                       suggest_near_match(name, known_names));
   }
-  return {};
+  return check_renamed_keys(snapshot, KeyKind::kInfo, names, names);
 }
 
 ScanClient::ScanClient(std::shared_ptr<Session> session, ScanClientOptions options) {

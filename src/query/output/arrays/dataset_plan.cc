@@ -10,6 +10,7 @@
 #include "matrix/known_ploidies.h"
 #include "model/info_keys.h"
 #include "model/sample_runs.h"
+#include "query/plan/renamed_keys.h"
 
 namespace fidelis {
 namespace {
@@ -63,6 +64,15 @@ bool selects_string_info_key(const ScanSnapshot& snapshot, const ViewOptions& op
   });
 }
 
+Status check_renamed_keys(const View& view, const ViewOptions& options, const DatasetPlan& plan) {
+  const ScanSnapshot& snapshot = view.scan->get_snapshot();
+  FIDELIS_TRY(fidelis::check_renamed_keys(snapshot, KeyKind::kFormat, options.field_names,
+                                          plan.renamed_key_names));
+  if (!options.includes_info) return {};
+  return fidelis::check_renamed_keys(snapshot, KeyKind::kInfo, options.info_key_names,
+                                     plan.renamed_key_names);
+}
+
 Result<View> open_exact_view(ScanClient& client, ScanRequest request, const ViewOptions& options,
                              const DatasetPlan& plan) {
   request.snapshot_token = narrow_token(plan.dependencies, request, options);
@@ -82,6 +92,8 @@ Result<View> open_exact_view(ScanClient& client, ScanRequest request, const View
   part_options.is_dataset_part = true;
   part_options.has_implicit_info_keys = plan.has_implicit_info_keys;
   Result<View> view = plan_view(client, std::move(request), std::move(part_options));
+  if (view && !check_renamed_keys(*view, options, plan))
+    return Error{ErrorCode::kConflict, "a withdrawal has renamed an INFO or FORMAT key"};
   // Every key of the request was valid for the dataset.
   if (view.has_code(ErrorCode::kInvalidArgument)) {
     return make_error(ErrorCode::kConflict, "selected data has been withdrawn: {}",
@@ -175,6 +187,7 @@ DatasetPlan make_dataset_plan(const View& view) {
     }
   }
   add_info_dependencies(view, plan.dependencies);
+  plan.renamed_key_names = list_renamed_keys(view.scan->get_snapshot());
   return plan;
 }
 

@@ -29,6 +29,8 @@ struct DatasetPlan {
   std::vector<std::string> filter_names;
   /// For ScanRequest.
   PrivateSiteKeys private_site_keys;
+  /// From list_renamed_keys().
+  std::vector<std::string> renamed_key_names;
 };
 
 /// The result does not depend on spans.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "query/plan/renamed_keys.h"
 #include "query/plan/scan_client.h"
 
 namespace fidelis {
@@ -83,6 +84,8 @@ Result<CallSchema> make_call_schema(const ScanSnapshot& snapshot,
     }
     schema.columns.push_back(describe_column(snapshot, name));
   }
+  if (field_names)
+    FIDELIS_TRY(check_renamed_keys(snapshot, KeyKind::kFormat, *field_names, *field_names));
   for (const ScanBatch& batch : snapshot.batches) {
     schema.batches.push_back(choose_fetched_fields(snapshot, *batch.manifest, names));
   }
