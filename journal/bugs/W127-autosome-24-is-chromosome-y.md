@@ -21,7 +21,7 @@ Status: fixed.
   between 3 and 150 Mb, as with the X-transposed region of an array. `score` then doubled chrY despite `##reference=GRCh37`. Equal lengths now count as unknown, and a `25` counts
   only below 80 Mb and if no other length is human. Where the contigs still contradict the named assembly, the ingest is refused, and so is a score of stored batches.
 - **Cost of that.** Another species with 25 or 26 autosomes and placeholder lengths is ambiguous, like one without lengths.
-- **Limit.** A batch with such a contradiction that an earlier version stored still has its `24` counted as an autosome in AN and AF. Nothing tells which of its header's statements is false.
+- **Stored contradictions.** Nothing tells which statement is false, so no call is assumed on such a contig, and a row that a batch lacks has no AF.
 
 Tests:
 

@@ -41,19 +41,26 @@ Result<proto::WithdrawRequest> make_withdraw_request(const Withdrawal& withdrawa
   return request;
 }
 
-/// A failure only warns, because no damage may prevent a withdrawal.
-void add_carrierless_sites(const std::shared_ptr<Session>& session,
-                           const proto::WithdrawResponse& scope, proto::WithdrawRequest& request) {
+/// A failed count only warns, because no damage may prevent a withdrawal.
+/// Errors: kInvalidArgument if the lists may not fit one request.
+Status add_carrierless_sites(const std::shared_ptr<Session>& session,
+                             const proto::WithdrawResponse& scope,
+                             proto::WithdrawRequest& request) {
   // An event has two copies of a record, within etcd's request limit.
   constexpr size_t kMaxCarrierlessRunCount = 262144;
   // The request has every batch's list within kMaxMessageBytes. A run has 2 to 4 bytes on average.
   size_t available_run_count = kMaxMessageBytes / 8;
-  if (scope.unmarked_batches().empty()) return;
+  if (scope.unmarked_batches().empty()) return {};
   ScanClient client(session, {.index_cache_bytes = 0, .site_cache_bytes = 0});
   for (const auto& [attempt_id, name] : scope.unmarked_batches()) {
-    const size_t max_run_count =
-        std::clamp<size_t>(available_run_count, 1, kMaxCarrierlessRunCount);
-    auto sites = find_carrierless_sites(client, attempt_id, name, max_run_count);
+    if (available_run_count < kMaxCarrierlessRunCount) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "nothing was withdrawn: one command cannot list the records without a carrier of these "
+          "{} batches of an earlier version; withdraw the samples of up to {} batches at a time",
+          scope.unmarked_batches().size(), kMaxMessageBytes / 8 / kMaxCarrierlessRunCount);
+    }
+    auto sites = find_carrierless_sites(client, attempt_id, name, kMaxCarrierlessRunCount);
     if (sites) {
       available_run_count -= std::min<size_t>(available_run_count, sites->bound_gaps_size() / 2);
       (*request.mutable_carrierless_sites())[attempt_id] = sites.take_value();
@@ -65,6 +72,7 @@ void add_carrierless_sites(const std::shared_ptr<Session>& session,
           name, sites.get_error().message);
     }
   }
+  return {};
 }
 
 }  // namespace
@@ -88,7 +96,7 @@ Result<proto::WithdrawResponse> withdraw_data(const std::shared_ptr<Session>& se
   auto scope = FIDELIS_TRY(session->call_coordinator<proto::WithdrawResponse>(request));
   if (withdrawal.is_dry_run) return scope;
   if (withdrawal.confirm_scope) FIDELIS_TRY(withdrawal.confirm_scope(scope));
-  add_carrierless_sites(session, scope, request);
+  FIDELIS_TRY(add_carrierless_sites(session, scope, request));
   request.set_is_dry_run(false);
   request.set_max_commit_sequence(scope.sequence());
   *request.mutable_decision_scope() = scope.decision_scope();

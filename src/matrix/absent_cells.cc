@@ -651,6 +651,10 @@ Absence AbsenceResolver::resolve_unlisted(uint32_t batch_index) {
     return count_contig_samples(batch_index) > 0 ? Absence::kUncallable : Absence::kUnlisted;
   };
   if (cursor.contig == nullptr || !cursor.contig->is_callable(span_)) return report_uncallable();
+  // The batches' ploidies are those of an autosome, which a header contradicts.
+  if (is_ambiguous_code_ &&
+      PloidyZones(plan_.contigs[block_.contig_index].name(), 0, plan_.contigs).is_autosome())
+    return Absence::kUnknownPloidy;
   const bool needs_whole_span = get_context_end(span_.start, span_.end) < reference_end_ ||
                                 may_have_later_overlap(batch_index);
   if (needs_whole_span && !plan_.span_reader) return Absence::kUnknownOverlap;

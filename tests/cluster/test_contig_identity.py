@@ -317,7 +317,9 @@ def test_autosome_24_of_a_human_assembly_is_refused(cluster, tmp_path, ingest_re
     assert "PLINK's code in GRCh37" in result.stderr
     ingest_records("a", contigs, ["24 100 1/1"])
     assert score_coded_contigs(cluster, tmp_path, "24").stdout.split()[1:3] == ["2", "2"]
-    ingest_records("b", {"24": None}, ["24 100 1/1"], header_lines=lines)
+    records = ["24 200 1/1 ./."]
+    ingest_records("b", {"24": None}, records, "--unlisted=reference", header_lines=lines)
+    assert list_columns(cluster, [5, 6], "count", "-r24:100") == ["2 ."]
     assert "autosome or PLINK's code" in score_coded_contigs(cluster, tmp_path, "24").stderr
 
 

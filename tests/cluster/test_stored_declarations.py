@@ -103,7 +103,7 @@ def test_stored_number_is_ambiguous_without_the_batch_that_decides_it(tmp_path):
 
         for _ in visit_record_kind_states(cluster, batch_count=3):
             assert count_alleles() == ["1", "8", "0.125"]
-            assert count_alleles("--batch=numbers,variants") == ["1", "4", "."]
+            assert count_alleles("--batch=numbers,variants") == ["1", "2", "."]
             # A score reads the sites of the unselected batches too.
             assert cluster.run_command(*score, "--batch=numbers").stdout.split()[1:] == ["2", "2"]
         cluster.run_command("withdraw", "--yes", "--batch=letter")
