@@ -13,8 +13,12 @@ Status: open. No AF is partial, but the calls are not joined.
 - **Cost.** A bound inside that range fails, also where the two records are identical. Stored rows with cells now always have a context if there are
   several batches or a bound; undeclared batches and a single batch had none.
 - **Remainder.** The allele keeps two rows, neither with an AF, although the calls may decide it. Joining them only where the calls do not conflict would make the rows depend on
-  the cells, but `view -G`, shards and datasets fix their rows from the sites alone. Always joining them, with conflicts missing, needs a per-sample join of two records
-  in the nodes' counts, in `calls` and for every FORMAT field. It was not built.
+  the cells, but `view -G`, shards and datasets fix their rows from the sites alone.
+- **Attempt.** [A patch](../experiments/joined-repeated-alleles.patch) always forms one row, and joins GT in `view`, with conflicts missing. It gives `0/1 1/1` for the disjoint calls of the
+  last test. But the records that `--atomize` writes conflict in every carrier: `0/1 0/0 0/0 0/0` and `0/0 1/1 1/1 0/1` became four no-calls, so the case that first showed the bug lost
+  all of its carriers. Taking the greater call would keep them, but would turn two disagreeing probes of an array into a carrier. The patch also lacks the join in AC and AN, in the nodes' counts,
+  in `calls`, in `score` and for the other FORMAT fields, which still used the first record.
+- **Untried.** An ingest could mark the duplicates that agree in all samples, so that sites alone fix the rows. Stored batches would need a measurement, and each withdrawal a new one.
 
 Tests, of which the last is expected to fail:
 

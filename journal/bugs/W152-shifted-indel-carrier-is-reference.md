@@ -26,7 +26,9 @@ Status: fixed.
 - **Cost there.** In 9 real joint calls, split into 2 to 5 carrier-only batches, `count` changed none of 14,634 rows, of which 1,460 change the length.
   In Hail's thinned file of 849 alleles, one sample is now missing for `17084762 T>TA`, which so has no AF: it carries `17081341 A>AT` and `17084762 T>A`, and the file has no
   record in between. `test_joint_call_in_batches` lists that cell. Only a limit of the distance would keep it, and any limit is wrong for some reference.
-  A sparse batch with complex or unaligned alleles can cost a fitting indel its AF, and a scan for each indel in their ranges; that was not timed. Batches of
+  Sparse batches with many complex or unaligned alleles lose more. Two random ones had 50,000 records each, 700 bases apart, and a fifth of their indels were such alleles.
+  351 rows lacked AF in place of 71, with 14,996 indels. `count` took 3.4 to 3.6 s in place of 0.53 to 0.66 s, and for one batch 0.53 to 0.60 s in place of 0.32 to 0.40 s,
+  in three alternating runs on an overloaded machine. Batches of
   8087d17c and ea4b495a are not measured again, so their queries always read the sites of whole contigs first. Like `structural_starts`, the ranges outlast an erasure.
 
 Tests:
