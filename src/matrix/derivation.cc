@@ -279,20 +279,20 @@ void derive_calls(const Derivation& derivation, std::span<const EvidenceCells> c
       derivation.rule == DerivationRule::kAssumedReference
           ? derivation.reference_calls->calls.data() + first_sample_index
           : nullptr;
-  // The result for the latest reference sample, and that sample's assumed ploidy.
+  // The result for the latest reference sample, and that sample's assumed call.
   DerivedCall reference_call;
-  int reference_ploidy = -1;
+  std::optional<DerivedCall> latest_assumed_call;
   for (size_t sample = 0; sample < calls.size(); ++sample) {
-    const int ploidy = assumed_calls != nullptr ? assumed_calls[sample].ploidy : 0;
-    if (is_reference[sample] != 0 && ploidy == reference_ploidy) {
+    const DerivedCall assumed_call =
+        assumed_calls != nullptr ? assumed_calls[sample] : DerivedCall();
+    if (is_reference[sample] != 0 && assumed_call == latest_assumed_call) {
       calls[sample] = reference_call;
       continue;
     }
-    calls[sample] = derive_call(derivation, cells, coverage, sample,
-                                assumed_calls != nullptr ? assumed_calls[sample] : DerivedCall());
+    calls[sample] = derive_call(derivation, cells, coverage, sample, assumed_call);
     if (is_reference[sample] == 0) continue;
     reference_call = calls[sample];
-    reference_ploidy = ploidy;
+    latest_assumed_call = assumed_call;
   }
 }
 

@@ -221,6 +221,17 @@ def test_distant_spelling_is_missing_beside_the_other_rules(batches):
     assert get_frequency(batches, "100 AT", REFERENCE) == "1 14 ."
 
 
+@pytest.mark.parametrize(
+    ("calls", "expected"), [("0/0 1/1 ./.", "0/0 ./. ./."), ("./. 0/0 0/0", "./. 0/0 0/0")]
+)
+def test_distant_spelling_keeps_each_call_of_a_long_row(batches, calls, expected):
+    """Regression test for W223."""
+    repeat = "CG" * 110
+    batches.add_batch([f"100 A{repeat} A . . GT 0/1"])
+    batches.add_batch([f"151 CGC C . . GT {calls}", f"401 {repeat}C C . . GT 0/0 0/0 0/0"])
+    assert get_cells(batches, "100 A", REFERENCE) == f"0/1 {expected}"
+
+
 def test_complex_allele_may_have_a_distant_indel_as_its_part(batches):
     """Regression test for W152."""
     batches.add_batch(["5000 C TG . . GT 1/1"], REFERENCE)
