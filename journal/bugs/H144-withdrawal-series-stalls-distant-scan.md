@@ -12,6 +12,7 @@
   passes it to the leader, which leaves 5 times as long between the erasures of each stripe of that batch, at most 60 s, for two such intervals.
 - **Options.** Serving the next version in the refusal would make a node's answer replace a coordinator's record, with its digest and index size. An interval that grows in every series would
   delay erasures that no scan follows. A factor of 3 for one interval let each stripe of a scan miss twice: 66 s with round trips of 3.6 s, of which planning took 30 s.
+- **Measured,** once each on a loaded host, during an endless series: 55 s with round trips of 3.6 s, and 175 s through the former test's proxy. The bug's script took 27 s, against 3 s without a series.
 - **Cost.** A scan may notice a withdrawal from cells that it has already read up to 5 s later. Any reader can make a stripe's next erasure wait until 60 s after its previous one,
   also during a `wait`. A first erasure is not delayed. One request and one field are new.
 
