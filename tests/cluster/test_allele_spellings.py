@@ -1,5 +1,7 @@
 """No spelling of an allele, and no second record of it, gives a wrong cell or a partial AF."""
 
+import json
+
 import pytest
 
 from harness.errors import PromiseViolationError
@@ -230,6 +232,19 @@ def test_distant_spelling_keeps_each_call_of_a_long_row(batches, calls, expected
     batches.add_batch([f"100 A{repeat} A . . GT 0/1"])
     batches.add_batch([f"151 CGC C . . GT {calls}", f"401 {repeat}C C . . GT 0/0 0/0 0/0"])
     assert get_cells(batches, "100 A", REFERENCE) == f"0/1 {expected}"
+
+
+def test_search_of_distant_sites_adds_no_audit_line(batches):
+    """Regression test for D115. The other batch's earlier sites decide the row."""
+    batches.add_batch(["8000 T TT . . GT 0/1"])
+    batches.add_batch(["100 G C . . GT 0/1"])
+    assert get_frequency(batches, "8000 TT", REFERENCE) == "1 4 0.25"
+    paths = batches.cluster.directory.glob("machines/*/audit/*.jsonl")
+    entries = [json.loads(line) for path in paths for line in path.read_text().split("\n")[:-1]]
+    plans = [entry["request"] for entry in entries if entry["method"] == "PlanScanRequest"]
+    selections = [plan.get("batch_names") for plan in plans]
+    assert batches.names in selections
+    assert batches.names[1:] not in selections
 
 
 def test_complex_allele_may_have_a_distant_indel_as_its_part(batches):

@@ -172,6 +172,8 @@ Status scan_edges(ScanClient& client, RegionSet edges, ScanPlan& plan,
   return {};
 }
 
+}  // namespace
+
 bool covers_regions(const ScanBatch& batch, const RegionSet& regions) {
   const proto::Manifest& manifest = *batch.manifest;
   std::vector<bool> is_listed(manifest.site_groups_size());
@@ -194,8 +196,6 @@ bool covers_regions(const ScanBatch& batch, const RegionSet& regions) {
   }
   return true;
 }
-
-}  // namespace
 
 Result<RegionContext> find_region_context(ScanClient& client, RowForm row_form, ScanPlan& plan) {
   RegionSet::RangesByContig edges = list_edges(*plan.request.regions);

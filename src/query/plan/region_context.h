@@ -18,6 +18,7 @@ Result<RegionContext> find_region_context(ScanClient& client, RowForm row_form, 
 
 /// Whether `snapshot` lists the slots of every site group that overlaps `regions`.
 bool covers_regions(const ScanSnapshot& snapshot, const RegionSet& regions);
+bool covers_regions(const ScanBatch& batch, const RegionSet& regions);
 
 RegionSet unite_regions(const RegionSet& left, const RegionSet& right);
 

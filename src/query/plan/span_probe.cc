@@ -4,12 +4,16 @@
 
 #include "base/mutex.h"
 #include "executor/scan_resources.h"
+#include "query/plan/region_context.h"
+#include "query/plan/site_probe.h"
 
 namespace fidelis {
 namespace {
 
 /// The probes of all threads together take at most this part of the memory limit.
 constexpr size_t kLimitDivisor = 8;
+/// A probe that reuses the query's snapshot copies the batch's slots.
+constexpr size_t kMaxReusedSlotCount = 4096;
 
 class SpanProbe : public SpanReader {
  public:
@@ -37,8 +41,9 @@ class SpanProbe : public SpanReader {
   }
 
  private:
-  Status scan_span(uint32_t batch_index, uint32_t contig_index, std::vector<PositionRange> ranges,
-                   SpanContent content, const BlockVisitor& visit_block) const {
+  Result<std::unique_ptr<Scan>> open_span_scan(uint32_t batch_index, uint32_t contig_index,
+                                               std::vector<PositionRange> ranges,
+                                               SpanContent content) const {
     const ScanBatch& batch = snapshot_.batches[batch_index];
     const RecordSchema& schema = matrix_.batches[batch_index].schema;
     const size_t thread_count = client_.get_resources().options.thread_pool->get_max_thread_count();
@@ -56,6 +61,11 @@ class SpanProbe : public SpanReader {
          .memory_limit_bytes = request_.memory_limit_bytes / kLimitDivisor / thread_count}};
     if (request_.layout == Layout::kSampleMajor) plan.request.layout = request_.layout;
     if (schema.has_allele_keys()) plan.request.add_info_keys(kAlleleKeyNames);
+    // That saves a request to a coordinator, and its line in the audit log.
+    if (content == SpanContent::kSites && batch.withdrawn_sample_count == 0 &&
+        batch.slots.size() <= kMaxReusedSlotCount && covers_regions(batch, *plan.request.regions))
+      return open_site_probe(client_, plan.request, snapshot_, batch_index,
+                             plan.request.site_columns);
     if (content == SpanContent::kCalls) {
       for (const FieldId field_id : schema.fields.list_field_ids())
         plan.request.field_names->push_back(batch.manifest->format_keys(field_id).name());
@@ -63,7 +73,13 @@ class SpanProbe : public SpanReader {
     plan.snapshot = FIDELIS_TRY(client_.fetch_snapshot(plan.request));
     // The token has confirmed that none of them is withdrawn.
     plan.snapshot.batches.at(0).sample_indexes = batch.sample_indexes;
-    const std::unique_ptr<Scan> scan = FIDELIS_TRY(client_.open_planned_scan(std::move(plan)));
+    return client_.open_planned_scan(std::move(plan));
+  }
+
+  Status scan_span(uint32_t batch_index, uint32_t contig_index, std::vector<PositionRange> ranges,
+                   SpanContent content, const BlockVisitor& visit_block) const {
+    const std::unique_ptr<Scan> scan =
+        FIDELIS_TRY(open_span_scan(batch_index, contig_index, std::move(ranges), content));
     return scan->consume_blocks([&](RowBlock block) {
       block.contig_index = contig_index;
       block.batches.resize(snapshot_.batches.size());
