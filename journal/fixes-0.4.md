@@ -62,8 +62,8 @@ WDR4 to WDR6, WDR8 and WDR10 were left out, among others. No run had 200 nodes. 
 
 **No tester has tried** the fixes that followed these finds, nor S44's masked spans, M43, D108, D109, and the remainders of H118 and D76. The fix of H165 failed an existing test and was undone.
 
-**Fixed within limits that have no test:** H119 (a record of under 128 bytes has a checksum of 16 bits), W187 (`-r` and `--variants` can give `0/0` and `./.` for one cell),
-W120 (its checks do not run in a merge of histories), W189 (no AF for a record without GT), W220 (a pruned replacement is known only by its name), D98 (impossible after a second recovery by an earlier release),
+**Fixed within limits that have no test:** W187 (`-r` and `--variants` can give `0/0` and `./.` for one cell),
+W189 (no AF for a record without GT),
 H164 (a selected sample without any readable call), and S58 (the limits in its file). With `--merge-alleles`, S58 changed the AN of 3 of 159 alleles in a tester's run, where a private record left the row.
 
 ## Changed tests

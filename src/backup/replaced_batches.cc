@@ -88,9 +88,12 @@ Status mark_batches_replaced_in_cluster(Session& session, const BackupDirectory&
       continue;
     std::optional<proto::ExportManifestResponse> names;
     for (proto::BackupBatch& batch : *snapshot.mutable_batches()) {
-      const bool is_later = batch.record().commit_unix_seconds() > record.commit_unix_seconds() ||
-                            (batch.sequence_origin() == proto::SEQUENCE_ORIGIN_SAME_HISTORY &&
-                             batch.record().commit_sequence() > record.commit_sequence());
+      // A catalog that returns to an old copy uses its sequences again, so they only break a tie.
+      const bool is_later =
+          batch.record().commit_unix_seconds() == record.commit_unix_seconds()
+              ? batch.sequence_origin() == proto::SEQUENCE_ORIGIN_SAME_HISTORY &&
+                    batch.record().commit_sequence() > record.commit_sequence()
+              : batch.record().commit_unix_seconds() > record.commit_unix_seconds();
       if (!is_omitted(batch) || is_later || !batch.deleted_replacement_name().empty()) continue;
       if (!names) {
         proto::ExportManifestRequest request;

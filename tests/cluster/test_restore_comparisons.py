@@ -1,12 +1,20 @@
 """What a backup or a restore compares with a cluster that has had another history."""
 
+import shutil
+import time
+
 import pytest
 
 from harness import REPOSITORY_DIRECTORY
 from harness.backups import ingest_small_batch, list_samples, run_failing
 from harness.chunk_files import list_chunk_files
-from harness.commands import run_program
-from harness.forced_recoveries import list_event_records, recover_without_files
+from harness.commands import run_program, wait_until
+from harness.forced_recoveries import (
+    ingest_samples,
+    list_event_records,
+    list_last_event_records,
+    recover_without_files,
+)
 from harness.literal_batches import write_literal_batch
 
 ARCHIVE_PATH = REPOSITORY_DIRECTORY / "tests/fixtures/backup-of-two-namings.tar.xz"
@@ -130,6 +138,51 @@ def test_restore_omits_a_batch_whose_replacement_was_never_copied(cluster, direc
     errors = run_failing(cluster, "backup", "restore", directory / "backup", "--yes")
     assert 'batch "first" is not restored, because the deleted batch "second"' in errors
     assert list_samples(cluster) == ["K"]
+
+
+def restore_after_loss(cluster, backup):
+    """Returns the samples of a new cluster, from a backup that keeps the lost batch "first"."""
+    assert 'has lost batch "first"' in run_failing(cluster, "backup", "create", backup)
+    cluster.wipe_machines(cluster.get_machine_names())
+    cluster.start_cluster()
+    cluster.run_command("backup", "restore", backup, "--yes", check=False)
+    return list_samples(cluster)
+
+
+def test_restore_omits_a_batch_whose_replacement_has_a_lower_sequence(cluster, directory):
+    """Regression test for W220. All machines return to disk images from before the batch."""
+    ingest_samples(cluster, "kept", ["K"])
+    cluster.stop_cluster()
+    run_program("cp", "-a", cluster.directory / "machines", directory / "images")
+    cluster.start_cluster()
+    for index in range(4):
+        cluster.run_command("freeze", "create", f"freeze{index}")
+    ingest_samples(cluster, "first", ["S"])
+    commit_seconds = int(time.time())
+    cluster.run_command("backup", "create", directory / "backup")
+    cluster.stop_cluster()
+    shutil.rmtree(cluster.directory / "machines")
+    shutil.move(directory / "images", cluster.directory / "machines")
+    cluster.start_cluster()
+    # A commit's time has whole seconds.
+    wait_until(lambda: int(time.time()) > commit_seconds)
+    ingest_samples(cluster, "second", ["S"])
+    cluster.run_command("withdraw", "--yes", "--batch=second")
+    assert restore_after_loss(cluster, directory / "backup") == ["K"]
+
+
+@pytest.mark.xfail(reason="W220", strict=True)
+def test_restore_omits_a_batch_whose_replacement_has_lost_its_commit(cluster, directory):
+    ingest_samples(cluster, "kept", ["K"])
+    chunk_paths = ingest_samples(cluster, "first", ["S"])
+    cluster.run_command("backup", "create", directory / "backup")
+    recover_without_files(cluster, chunk_paths)
+    ingest_samples(cluster, "second", ["S"])
+    record_paths = list_last_event_records(cluster)
+    cluster.run_command("withdraw", "--yes", "--batch=second")
+    cluster.wait_for_chunks()
+    recover_without_files(cluster, record_paths)
+    assert restore_after_loss(cluster, directory / "backup") == ["K"]
 
 
 def test_backup_keeps_an_annotation_after_two_lost_imports(cluster, directory):
