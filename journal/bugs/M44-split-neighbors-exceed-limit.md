@@ -12,6 +12,7 @@ Status: fixed.
   context, and its reservation includes its copy of the context's site columns.
 - **Correction.** The first version raised the least limit of 60,000 generated samples from 128M, where they took 90 MiB, to 143M, and failed M2's test. The bytes per sample were measured on such records, with their
   context, so only the part beyond a fifth of that term is added.
+- **Second correction.** A site counted with the mean size of its block, which depends on the limit, so M30's test saw the named limit refused. Each site is now measured.
 - **Rejected, without a build.** Keeping only the fields of calls in the context: the later records would be decoded twice, their compressed bytes would remain, and GT alone still grows with
   the samples and the density, so the count is needed anyway. Refusing at the block that exceeds the limit: that fails after part of the output.
 - **Cost.** With an explicit limit, such a scan reads its site columns twice, and returns its first row after the first pass. That was not timed. More limits are refused. The later records count twice,

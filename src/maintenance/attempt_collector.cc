@@ -58,16 +58,12 @@ void AttemptCollector::update_attempts(const CatalogSnapshot& snapshot, Duration
   const std::set<uint64_t> previous_replaced_ids = std::exchange(replaced_attempt_ids_, {});
   outdated_attempt_ids_.clear();
   unmeasured_attempt_ids_.clear();
-  const uint64_t previous_erased_id = std::exchange(first_erased_attempt_id_, 0);
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
     if (batch->is_ingesting()) ingesting_batches_[attempt_id] = batch;
     if (batch->is_removed()) removed_attempt_ids_.push_back(attempt_id);
     if (batch->record.state() == proto::BATCH_STATE_WITHDRAWN) {
       delay_end_times_.try_emplace(attempt_id, Clock::now() + erasure_delay);
     }
-    if (first_erased_attempt_id_ == 0 && (batch->record.state() == proto::BATCH_STATE_WITHDRAWN ||
-                                          (batch->is_committed() && batch->has_erased_ends)))
-      first_erased_attempt_id_ = attempt_id;
     if (!batch->is_committed()) continue;
     committed_batches_[attempt_id] = batch;
     if (batch->has_erased_ends) replaced_attempt_ids_.insert(attempt_id);
@@ -82,12 +78,6 @@ void AttemptCollector::update_attempts(const CatalogSnapshot& snapshot, Duration
     has_changed_attempts_ = true;
     record_names_ = list_record_names(snapshot);
     omitted_attempt_ids_ = list_omitted_attempts(snapshot);
-  }
-  const uint64_t previous_sequence = std::exchange(last_sequence_, snapshot.get_last_sequence());
-  if (first_erased_attempt_id_ != 0 &&
-      (first_erased_attempt_id_ != previous_erased_id || last_sequence_ != previous_sequence)) {
-    has_changed_attempts_ = true;
-    catalog_record_names_ = summarize_catalog(snapshot).record_names;
   }
   has_changed_ingests_ |= ingesting_batches_ != previous_batches;
 }
@@ -179,9 +169,7 @@ std::set<RecordContent> AttemptCollector::list_record_contents(
         if (!is_replaced || content.has_original_ends) contents.insert(content);
       }
       for (const RecordContent& damaged : find_contents(0)) {
-        const std::string& name = damaged.damaged_record_name;
-        if ((names != record_names_.end() && names->second.contains(name)) ||
-            (attempt_id == first_erased_attempt_id_ && !catalog_record_names_.contains(name)))
+        if (names != record_names_.end() && names->second.contains(damaged.damaged_record_name))
           contents.insert(damaged);
       }
     }

@@ -84,12 +84,6 @@ class AttemptCollector {
   std::vector<uint64_t> unmeasured_attempt_ids_;
   /// By attempt: the event records that may hold its manifest or a part description.
   std::map<uint64_t, std::set<std::string>> record_names_;
-  /// An attempt whose manifest is erased or replaced, or 0. A damaged record of a history that no
-  /// recovery has merged may have the same content, and counts as one of its records.
-  uint64_t first_erased_attempt_id_ = 0;
-  /// With such an attempt, the names of the records that the events up to `last_sequence_` cover.
-  std::set<std::string> catalog_record_names_;
-  uint64_t last_sequence_ = 0;
   /// By withdrawn or replaced attempt: the earlier attempts of its batch, which a recovery has left
   /// out.
   std::map<uint64_t, std::vector<uint64_t>> omitted_attempt_ids_;

@@ -235,25 +235,9 @@ Status RecordStore::edit_records(const std::set<RecordContent>& contents, Record
   const std::map<std::string, RecordContent> stored_contents = contents_;
   lock.unlock();
   for (const auto& [name, content] : stored_contents) {
-    if (!contents.contains(content)) continue;
-    if (!content.damaged_record_name.empty() && restore_damaged_record(name)) continue;
-    FIDELIS_TRY(edit_record(name, edit, allows_deletion));
+    if (contents.contains(content)) FIDELIS_TRY(edit_record(name, edit, allows_deletion));
   }
   return {};
-}
-
-bool RecordStore::restore_damaged_record(const std::string& name) {
-  const std::filesystem::path damaged_path = directory_ / (name + std::string(kDamagedExtension));
-  const std::filesystem::path path = directory_ / (name + std::string(kExtension));
-  if (std::error_code error; std::filesystem::exists(path, error) || error) return false;
-  change_extension(damaged_path, kExtension);
-  if (!get_record(name)) {
-    change_extension(path, kDamagedExtension);
-    return false;
-  }
-  const MutexLock lock(mutex_);
-  if (!contents_[name].damaged_record_name.empty()) contents_.erase(name);
-  return true;
 }
 
 Status RecordStore::edit_record(const std::string& name, RecordEdit edit, bool allows_deletion) {

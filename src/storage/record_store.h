@@ -73,9 +73,6 @@ class RecordStore {
   using RecordEdit = Status (*)(proto::EventRecord&);
   Status edit_records(const std::set<RecordContent>& contents, RecordEdit edit,
                       bool allows_deletion);
-  /// Returns whether a record that was set aside can be read again. It may be the only copy of its
-  /// event, and list_contents() then has its real content.
-  bool restore_damaged_record(const std::string& name) FIDELIS_REQUIRES(write_mutex_);
   Status edit_record(const std::string& name, RecordEdit edit, bool allows_deletion)
       FIDELIS_REQUIRES(write_mutex_);
   void remove_temporary_files();

@@ -45,15 +45,25 @@ struct MeasuredRecords {
   std::vector<MeasuredRecord> records;
 };
 
+/// A mean would depend on the cut of the blocks, and so on the limit that is being checked.
+uint64_t measure_site(const SiteBlock& sites, uint32_t site_index) {
+  // The columns of a fixed width, and the offsets of the others.
+  constexpr uint64_t kFixedBytes = 48;
+  uint64_t size_bytes = kFixedBytes;
+  for (const ByteColumn* column : {&sites.alleles, &sites.ids, &sites.filters}) {
+    if (site_index + 1 < column->offsets.size()) size_bytes += column->get_value(site_index).size();
+  }
+  if (!sites.info.pair_counts.empty())
+    sites.info.visit_site(site_index, [&](ByteSpan pairs) { size_bytes += pairs.size(); });
+  return size_bytes;
+}
+
 /// `batches` are those of the measured scan, with their fields.
 MeasuredRecords measure_records(std::span<const ScanBatch> batches, const RowBlock& block) {
   MeasuredRecords result{.contig_index = block.contig_index};
   for (size_t batch_index = 0; batch_index < batches.size(); ++batch_index) {
     const ScanBatch& batch = batches[batch_index];
     const SiteBlock& sites = *block.batches[batch_index].sites;
-    if (sites.get_site_count() == 0) continue;
-    const uint64_t site_bytes =
-        kSiteCopyCount * (sites.get_memory_size() - sizeof(SiteBlock)) / sites.get_site_count();
     std::vector<FieldShape> shapes;
     const std::vector<uint64_t> cell_sizes =
         measure_formats(sites, batch.field_ids, batch.has_alternate_counts, shapes);
@@ -62,7 +72,8 @@ MeasuredRecords measure_records(std::span<const ScanBatch> batches, const RowBlo
       result.records.push_back(
           {sites.positions[site], get_evidence_end(sites, site),
            std::max(get_context_end(sites, site), shift_end),
-           site_bytes + (cell_sizes[sites.format_indexes[site]] * batch.sample_indexes.size())});
+           (kSiteCopyCount * measure_site(sites, site)) +
+               (cell_sizes[sites.format_indexes[site]] * batch.sample_indexes.size())});
     }
   }
   if (batches.size() > 1) std::ranges::sort(result.records, {}, &MeasuredRecord::position);

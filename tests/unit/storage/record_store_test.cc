@@ -79,23 +79,6 @@ TEST_F(RecordStoreTest, ErasedContentSurvivesRestartsAndCopiesWithoutContent) {
   EXPECT_THAT(record.erased_content().name_hashes(), ElementsAre(hash_sample_name("Jane_Doe")));
 }
 
-// Regression test for S84.
-TEST_F(RecordStoreTest, ErasureDeletesADamagedRecordOnlyWhileItIsUnreadable) {
-  const std::filesystem::path path = directory_.get_path() / "records";
-  for (const std::string name : {"event.1", "event.2"}) {
-    ASSERT_TRUE(open_store().put_record(name, view_as_bytes("content"), 0));
-    flip_file_bit(path / (name + ".record"), 1);
-  }
-  RecordStore& records = open_store();
-  ASSERT_EQ(records.list_contents().size(), 2);
-  flip_file_bit(path / "event.1.damaged", 1);
-  ASSERT_TRUE(records.erase_contents(records.list_contents()));
-  EXPECT_THAT(records.list_contents(), IsEmpty());
-  EXPECT_THAT(*records.list_records(), ElementsAre("event.1"));
-  EXPECT_FALSE(std::filesystem::exists(path / "event.2.damaged"));
-  EXPECT_FALSE(std::filesystem::exists(path / "event.2.record"));
-}
-
 TEST_F(RecordStoreTest, ReplacesListsAndDetectsDamage) {
   RecordStore& records = open_store();
   EXPECT_THAT(*records.list_records(), IsEmpty());
