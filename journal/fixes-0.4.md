@@ -60,11 +60,29 @@ WDR4 to WDR6, WDR8 and WDR10 were left out, among others. No run had 200 nodes. 
 | Cells, lists and memory | D100 | D103, W218, M44 | W127, W207, W215, W217, W219, H157, H164, D99, D101; memory with machines down |
 | Catalog, backup and placement | H166 | W220 | W167, H154, H161, H162 |
 
-**No tester has tried** the fixes that followed these finds, nor S44's masked spans, M43, D108, D109, and the remainders of H118 and D76. The fix of H165 failed an existing test and was undone.
+## Testers of ea4b495a
 
-**Fixed within limits that have no test:** W187 (`-r` and `--variants` can give `0/0` and `./.` for one cell),
-W189 (no AF for a record without GT),
-H164 (a selected sample without any readable call), and S58 (the limits in its file). With `--merge-alleles`, S58 changed the AN of 3 of 159 alleles in a tester's run, where a private record left the row.
+They also got the fixes that nobody had tried, and their stated limits were judged again: W187 and W220 were reopened, W120 and S58's merged rows (W222) fixed, and the files of W189, H119, H164 and D98 say why those have no remainder.
+
+| Part | New bugs | Remainders | What held | Only read |
+|---|---|---|---|---|
+| The core | D113 | | 7,175 recorded answers in 6 runs, one with 208 nodes | |
+| Clients | | D100, D101, D103, W127, W207, H157 | 78 query cases; 14,705 PGEN rows on chrX and chrY; 208 scores of real data; 3,307 results under faults | W215, W219, D76, D109, D110 |
+| Operators' tools | S95, D114 | W167, W220, H154, H166, S93 | 9 stores of formats 1 to 4; backups of 0.3.0; 25 of 26 random sequences, the other being W167; the 39 blocks of 0.3.0's guide; the unpacked packages; 27 tests and 2 upgrades with etcd 3.5.16 | L96, L97, S92, H118, H131, H149, H155, H159 to H162 |
+| Withdrawals | H168, D112, S94 | W221 | 1,020 queries of S44 and S58; 80 scans of the C++ API; 168 queries of H164 | |
+
+The README and the other operations pages of 0.3.0's manual were not run, nor were the packages installed under systemd.
+
+`make check-promises` with seed 90417 reported 89 violations at ea4b495a. One was the crash H169. The other 88 were the model's: it lacked the rules of W150, W152 and W209 that matrix.md states.
+A second run showed that it also required a mask's refusal in a row that `--non-reference` drops. A tester who compared the corrected model with the documents found it no less strict.
+
+## Testers of the fixes after ea4b495a
+
+| Fixes | Regressions | Remainders | Not run |
+|---|---|---|---|
+| Lists, contigs, cells and M44 | W223, D115, D100, D103, H157 | D101, D116 | Distant shifts in stored batches, with FORMAT/LEN or on chrX |
+| Outages and withdrawals | W224 | T7, D113, S94 | W221's last changes; Ctrl-C during the new waits |
+| Backups and operators' commands | S84 | W220 | W120; a blocked drain; any of them under machine faults |
 
 ## Changed tests
 
@@ -78,19 +96,25 @@ Testers compared most changed tests with their predecessors. `test_record_quorum
 - `test_batch_scan.py` no longer expects the stored counts of one batch (W189), and `test_derived_calls.py` has moved two cases for W152.
 - Three tests of shards have other contig lengths or positions, so that a boundary still falls among their records (S80).
 
-- Four tests use `--unlisted missing` so that S58 hides none of their rows, and the history-checked scenarios give the withdrawn sample no private allele. So no fault scenario checks S58.
-- The promise check permits H167's conflict, and expects no refusal of a mask from `calls` for a record that only shows non-carriers.
+- Three tests use `--unlisted missing` so that S58 hides none of their rows. Only one history-checked scenario gives the withdrawn sample private alleles.
+- The promise check expects no refusal of a mask from `calls` or `--non-reference` for a record that only shows non-carriers.
+- `test_joint_call_agreement.py` expects one more missing cell of Hail's file (W152).
+- H144's second test had failed as expected with a limit of 35 s. Its replacement has a proxy with true round trips of 3.7 s and `--unlisted missing`, and allows 120 s. Through the former proxy the scan takes 175 s.
+- About 25 tests resume maintenance after a recovery (D107), and two stay paused. `test_defragmentation_waits_for_free_space` no longer has etcd's file grow on a nearly full disk.
+- `test_cold_starts.py` has only the product's own timeout of about 90 s, in place of retries with deadlines of 60 to 85 s.
 - `test_batch_is_all_or_nothing_and_equals_one_ingest` awaits the second layout before the commit, in place of repeating its scan.
 - Tests of exact statistics, and `assert_both_layouts_return`, set `FIDELIS_DISABLE_FAILOVER` in place of repeating a query. They no longer run the default choice of sources.
 
 A tester found `choose_approved_victims` in `tests/promises/faults.py` less strict, which T10's fix corrects. The changes to `corruption.py`, `fault_shim.cc`, `test_crash_points.py` and H160's test are as strict as before or stricter.
-Nobody but their authors has compared most of T11's changes to `tests/cluster` and `tests/python`, or the wait that `test_sparse_chunk_is_built_from_a_full_disk` gained. That test had compared another chunk
-before the loss was noticed.
+Other testers have since read the changes for T10 to T12 and T17, and those after ea4b495a. What they found weaker is listed above.
 
 ## Decisions
 
 - **Wire version 5 and directory format 5.** All new fields are optional, but a server of 0.3.0 would ignore a query's snapshot and the new columns of a count,
-  and answer as wrongly as before. The directory has the same files, and 8087d17c cannot read a manifest that an erasure has replaced (S44). No stored cluster of format 5 is among the fixtures yet.
+  and answer as wrongly as before. The directory has the same files, and 8087d17c cannot read a manifest that an erasure has replaced (S44).
+- **Backup format 2** (fa9bb39e), so that 0.3.0 refuses chunks that it cannot read (D114). Format 1 still restores.
+- **S58 hides the private rows of an undeclared batch too,** since only a fixed site list is exempt. The first scripts of W116 and W118 withdraw the only carrier from such a batch and then read its row,
+  so they cannot pass. With `--unlisted missing` added to their ingest, both do.
 - **W110 applies to stored batches.** One whose `--callable` file named a contig that it never delivered becomes reference there. The alternative keeps W110 for every stored batch.
 - **`-r` and `-R` refuse another spelling of a contig,** with a suggestion. Mapping it would add a lookup to every region query.
 - **`score -r` gives a deletion across a boundary to one region,** so that regions add up.
@@ -135,9 +159,20 @@ which was not isolated. For one sample that search grows with the batch.
 
 - **Undefined AF.** In real joint calls split into batches, 420 of 6,109 alleles of 1000 Genomes lose their AF, 1 of 849 of Hail's, 7 of 115 of cyvcf2's and 0 of 17 of Glow's. None had
   lacked it. [Another split](leads-cells.md) gives 303, 1, 10 and 1, and has figures with `--callable`. One undecided row fails a query with a bound of AF, which is likely for whole genomes of large cohorts, and no option skips such rows.
+- **AF at 32a8c61b,** with each real joint call in 5 batches. 59e34c3b gives every allele an AF, and a wrong one to about as many as now have none: up to 1.12 times too high, and 278 times with callable gaps.
+
+  | Cohort | Alleles | No AF | With 90% callable | With gaps per batch | A defined AF that differs from the joint call's |
+  |---|---|---|---|---|---|
+  | 1000 Genomes | 6,109 | 303 | 896 | 2,783 | 0 |
+  | Hail | 849 | 2 | 44 | 433 | 15, by up to 1.067 times; the one examined lacks calls without reads (W150) |
+  | cyvcf2 | 115 | 10 | 14 | 61 | 0 |
+  | Glow | 17 | 1 | 3 | 10 | 0 |
+
+- **Distant shifts** (W152, D115) made `count` of two sparse batches with many complex alleles 3 to 6 times as slow, on an overloaded machine.
 - **Not timed:** a region's search of all earlier records in a batch with FORMAT/LEN until an erasure (S44), the context of 200 bases before each indel (W152),
-  and limits below 512M (M37 to M42). The alleles without AF were not counted again after W127, W209 and W216.
-- **Availability.** A second withdrawal can fail a running query (H167). A too wide ingest waits for its second layout (L92). An erasure waits, and a drain fails, while no target keeps the promised margins. A first start needs all but 3 standbys.
+  and limits below 512M (M37 to M42).
+- **Availability.** A large query can wait for a series of withdrawals (H170), and any query's first row waits for the search of private records (H167). A query waits 5 minutes for silent coordinators (T7).
+  A recovery keeps a pause, so `wait` then blocks (D107). A distant reader can delay a stripe's next erasure by 60 s (H144). A too wide ingest waits for its second layout (L92). An erasure waits, and a drain fails, while no target keeps the promised margins. A first start needs all but 3 standbys.
 
 ## Leads
 
@@ -146,7 +181,10 @@ The tried ones are recorded by area: [placement](leads-margins.md), [the catalog
 
 - S78 may leave a lower margin after machines return. `check-stop` beside a restripe without stripes. Writes during a slow cold start still fail after 30 s.
 - W117 with 4 reinstalled voters and 3 that are off. H166 through a move of voters between racks.
-- A lost tile beside a pending erasure may fail `--variants` queries of other batches (S58). H164 with stores of 0.2.0 and 0.3.0.
-- PGEN shards on chrX and chrY.
+- BAK12's refusal counts only new directories, so an ingest was once accepted beside unreadable batches. A node that cannot connect to others stays a transfer target. S29.
+- A pause in the history that loses a merge. A batch that is restored to a redeployed cluster and then loses its commit record may leave its freeze. A restore without a backup after the replacement's withdrawal (W220).
+- A backup or restore of 0.3.0 that is killed and continued by 0.4.0. Redeploying a site of 0.3.0, which has no first-start tokens. A cluster that mixes etcd 3.4 and 3.5.
+- Seen once each: VEP's row of an untrimmed biallelic indel is in no batch, and a duplicate part that is fenced reports that its batch was aborted.
+- A single placeholder length on `24`; assumed calls on a bird's W. A first withdrawal whose count of an earlier, undeclared batch fails only warns, and its private rows stay (S94).
 - `test_defragmentation_waits_for_free_space` failed once at a load of 300, because etcd members exited. Under stalls, one member's database grew by 1.5 MiB after the test had left it 3 MiB: a write beside a large value copies
   that page. That is the probable cause; no exit was reproduced. The test now gives each database free pages first, and still fails on 0.3.0.

@@ -310,6 +310,21 @@ def test_code_of_the_pseudoautosomal_regions_is_scored(cluster, tmp_path, ingest
     assert score_coded_contigs(cluster, tmp_path, "25").stdout.split()[1:3] == ["2", "2"]
 
 
+@pytest.mark.xfail(reason="D116", raises=AssertionError, strict=True)
+def test_listed_code_of_x_matches_on_xy(cluster, ingest_records):
+    ingest_records("a", {"X": None, "XY": None}, ["X 5000000 0/1", "XY 100000 1/1"])
+    result = cluster.run_command("count", "-H", "--variants=23:100000:A:G", check=False)
+    assert result.stdout.startswith("XY\t100000"), result.stderr
+
+
+@pytest.mark.xfail(reason="D116", raises=AssertionError, strict=True)
+def test_batch_that_shows_the_autosomes_may_come_last(ingest_records):
+    autosomes, letter = {"23": 51_730_624, "24": 42_448_106}, {"X": 143_533_695}
+    ingest_records("b", autosomes, ["23 100 0/1"])
+    result = ingest_records("a", autosomes | letter, ["23 100 0/1", "X 100 0/1"], check=False)
+    assert result.returncode == 0, result.stderr
+
+
 def test_autosome_24_of_a_human_assembly_is_refused(cluster, tmp_path, ingest_records):
     """Regression test for W127."""
     contigs, lines = {"24": 20_000_000, "25": 40_000_000}, ["##reference=GRCh37"]
