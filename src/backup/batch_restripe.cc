@@ -61,6 +61,22 @@ void add_stripe(size_t data_slot_count, uint64_t max_chunk_bytes, StripeShape& s
   shape.parity_bytes += kParitySlotCount * max_chunk_bytes;
 }
 
+bool is_erased(const proto::ExportStripesResponse& page, const proto::Stripe& stripe) {
+  return ErasureCounts::describe_stripe(stripe).covers_counts(ErasureCounts::describe_page(page));
+}
+
+/// A server needs no grants.
+bool is_readable(const proto::ExportStripesResponse& page, const proto::Stripe& stripe) {
+  return page.grants().empty() || is_erased(page, stripe);
+}
+
+Error make_pending_erasure_error() {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "its erasure is pending, and only servers can read its chunks until then; "
+                    "run `fidelis wait`, or if the erasure lacks machines, run the restripe on "
+                    "a server with --node-config");
+}
+
 /// Rewrites one batch. Not thread-safe.
 class BatchRestripe {
  public:
@@ -87,9 +103,8 @@ class BatchRestripe {
                      plan_.current);
           const ErasureCounts counts = ErasureCounts::describe_stripe(stripe);
           least_counts_ = least_counts_.select_least_counts(counts);
-          const bool is_erased = counts.covers_counts(ErasureCounts::describe_page(*page));
-          awaits_erasure_ |= !is_erased;
-          const bool has_grant = page->grants().empty() || is_erased;
+          awaits_erasure_ |= !is_erased(*page, stripe);
+          const bool has_grant = is_readable(*page, stripe);
           for (uint32_t slot_index = 0; slot_index < get_data_slot_count(stripe); ++slot_index) {
             proto::Slot slot = stripe.slots(static_cast<int>(slot_index));
             std::optional<RestoredChunk> restored;
@@ -120,12 +135,7 @@ class BatchRestripe {
   }
 
   Status run_restripe(const std::function<void(uint64_t size_bytes)>& report_chunk) {
-    if (lacks_grants_) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "its erasure is pending, and only servers can read its chunks until then; "
-                        "run `fidelis wait`, or if the erasure lacks machines, run the restripe on "
-                        "a server with --node-config");
-    }
+    if (lacks_grants_) return make_pending_erasure_error();
     FIDELIS_TRY(check_maintenance_runs());
     Status status = replace_stripes(report_chunk);
     if (status) return {};
@@ -155,6 +165,7 @@ class BatchRestripe {
   }
 
   Status replace_stripes(const std::function<void(uint64_t)>& report_chunk) {
+    hit_failpoint("restripe.planned");
     proto::BeginRestripeRequest request;
     request.set_attempt_id(plan_.attempt_id);
     request.set_data_slot_count(cluster_.data_slot_count());
@@ -247,6 +258,8 @@ class BatchRestripe {
       index = 0;
       if (page->stripes().empty() || page->stripes(0).stripe_index() != stripe_index)
         return payload.get_error();
+      // A withdrawal between the plan and the start has not cancelled the restripe.
+      if (!is_readable(*page, page->stripes(0))) return make_pending_erasure_error();
     }
   }
 

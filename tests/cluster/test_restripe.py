@@ -156,6 +156,19 @@ def test_withdrawal_cancels_a_restripe_and_is_erased(start_cluster, directory):
     assert read_answers(cluster, *QUERIES) == answers
 
 
+def test_withdrawal_before_the_start_of_a_restripe_is_named(start_cluster, directory):
+    """Regression test for D117."""
+    cluster = start_grown_cluster(start_cluster, directory)
+    former_stripes = list_stripes(cluster)
+    error_text = "its erasure is pending"
+    with run_paused(cluster, directory, "restripe.planned", *RESTRIPE, error_text=error_text):
+        cluster.run_command("admin", "pause-maintenance")
+        cluster.run_command("withdraw", "--yes", "a1", "--keep-info", "MQ")
+    cluster.run_command("admin", "resume-maintenance")
+    assert check_stored_stripes(cluster) == former_stripes
+    assert cluster.get_status()["erasure"]["is_complete"]
+
+
 def test_backup_spans_a_restripe_and_copies_nothing_after_it(start_cluster, directory):
     cluster = start_cluster(coordinator_options=OPTIONS)
     # The backup pauses after its first page, which has 32 stripes.

@@ -113,6 +113,7 @@ def test_power_fails_at_each_step_of_a_restripe(switch, directory):
     cluster.machine_count = GROWN_MACHINE_COUNT
     cluster.start_cluster()
     for failpoint, batch_name in (
+        ("restripe.planned", "a"),
         ("restripe_after_begin", "a"),
         ("restripe.begun", "a"),
         ("restripe.before_commit", "a"),
