@@ -123,13 +123,16 @@ TEST_F(HeaderRedaction, RemovesTheNameAndKeepsTheIdsOfRandomLines) {
     // Brackets can extend an ID over unquoted attributes, in which records may refer to it.
     const bool is_extended_id = stored_id.size() > id.size() && stored_id.starts_with(id) &&
                                 id.find('<') != std::string::npos;
-    if (!is_extended_id || kind == "SAMPLE" || kind == "FILTER") {
+    if (!is_extended_id || kind != "contig") {
       ASSERT_EQ(redacted.find(kName), std::string::npos);
     }
     if (kind == "SAMPLE" || (kind == "ALT" && stored_id.empty())) continue;
     ASSERT_EQ(stored_id.find(",Description="), std::string::npos);
-    ASSERT_EQ(lines.size(), stored_lines.size());
-    const bool is_renamed = kind == "FILTER" && stored_id.find(kName) != std::string::npos;
+    const bool is_renamed = kind != "contig" && stored_id.find(kName) != std::string::npos;
+    // Records spell an ALT allele out, so its line is omitted and not renamed.
+    const bool is_omitted = is_renamed && kind == "ALT";
+    ASSERT_EQ(lines.size() + (is_omitted ? 1 : 0), stored_lines.size());
+    if (is_omitted) continue;
     if (!is_renamed) ASSERT_EQ(lines.back().find_attribute("ID"), stored_id);
     ASSERT_EQ(lines.back().dictionary_index, stored_lines.back().dictionary_index);
     // The parser of records reads the dictionary from this text.
