@@ -84,6 +84,20 @@ A second run showed that it also required a mask's refusal in a row that `--non-
 | Outages and withdrawals | W224 | T7, D113, S94 | W221's last changes; Ctrl-C during the new waits |
 | Backups and operators' commands | S84 | W220 | W120; a blocked drain; any of them under machine faults |
 
+## The final check
+
+A tester who wrote none of the code recorded 9,791 requests at 146df478, in 6 runs under 27 faults and 11 outages, one with 208 nodes. It found no violation, and briefly retested W223, W224, W127, D113 and T7.
+Its model has only biallelic SNPs, and the runs drew no corruption and no hung or read-only disk. Not covered: DUR4, RCK3, COR1, COR2, AVL7, BAK4, CAT5, CAT8, CAT10, WDR9, FRZ4, SEC1, SEC2, SEC7, most of OPS,
+the upgrades, Python, C++, and most promises on files and cells. The promise check has corruption and richer cells:
+
+| Run of `tests/promises` | Commit | Result |
+|---|---|---|
+| Seed 5, 120 s | 41c15e67 | One violation, D117 |
+| Seed 90417, 13 machines | 146df478 | None, in 4,200 exact reads; every alteration was reported |
+| Seed 90417, 14 machines | 146df478 | One violation, W225 |
+
+The fixes of D117 and W225 followed that check. **No tester has run** those two, the last changes for M44, S94, W220, W221 and D115, or the undoing of S84's second fix.
+
 ## Changed tests
 
 Testers compared most changed tests with their predecessors. `test_record_quorum.py` and `test_rack_records.py` are stricter. These cover less than before:

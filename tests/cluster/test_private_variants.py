@@ -163,6 +163,19 @@ def test_merged_row_keeps_the_calls_of_a_private_record(batches):
         assert [row[:5] for row in batches.view_cells(*query, "-rchr1:102")] == ["101 C"]
 
 
+def test_merged_row_keeps_the_carriers_beside_a_private_allele(batches):
+    """Regression test for W225. The second batch has blocks, and a call without reads."""
+    batches.add_batch(["100 A G . . GT:DP 0/1:5 0/0:6"], REFERENCE, keys=KEYS)
+    records = [
+        "100 A T . . GT:DP 0/1:5 1/1:6 0/0:0",
+        "101 C <NON_REF> . END=200 GT:DP 0/0:5 0/0:5 0/0:5",
+    ]
+    batches.add_batch(records, keys=KEYS)
+    for _ in visit_erasure_states(batches.cluster, f"{batches.names[0]}-0"):
+        query = ["--merge-alleles", "--fields=GT", "-rchr1:100"]
+        assert batches.view_cells(*query) == ["100 T 0/0 0/1 1/1 ./."]
+
+
 def draw_records(generator, sample_count):
     """Returns SNPs, indels and MNPs that overlap, most of which only sample 0 carries."""
     alleles = ["A G", "A T", "A G,T", "A AT", "AC A", "ACG A", "AC GT", "ACG A,ACGG", "AC A,GC"]

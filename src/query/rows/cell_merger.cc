@@ -62,8 +62,10 @@ Status CellMerger::merge_cells(const MatrixRow& row, std::span<const BatchField>
   for (const BatchField& field : derived_fields) {
     if (field.cells.shape.value_count == 0) continue;
     if (const SiteSource* const source = field.replaced_source) {
-      const FieldCells cells =
-          FIDELIS_TRY(remap_field(row, *source, field.cells, AlleleDependence::kGenotype));
+      // The map is empty if the record lacks only alleles of private records.
+      FieldCells cells = field.cells;
+      if (!source->allele_map.empty())
+        cells = FIDELIS_TRY(remap_field(row, *source, cells, AlleleDependence::kGenotype));
       source_fields_.push_back({field.batch_index, field.key_index, cells, true});
     } else if (!std::ranges::binary_search(row.sources, field.batch_index, {},
                                            &SiteSource::batch_index) ||
