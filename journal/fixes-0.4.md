@@ -96,6 +96,9 @@ the upgrades, Python, C++, and most promises on files and cells. The promise che
 | Seed 90417, 13 machines | 146df478 | None, in 4,200 exact reads; every alteration was reported |
 | Seed 90417, 14 machines | 146df478 | One violation, W225 |
 
+At 72c7b564, 215 of the 219 scripts of the known bugs pass. Those of S84 and H122 show the halves that the decisions leave, and those of W116 and W118 read a row that S58 hides.
+Of their controls, W116's fails likewise, and W148's gets the refusal of an undecided bound.
+
 The fixes of D117 and W225 followed that check. **No tester has run** those two, the last changes for M44, S94, W220, W221 and D115, or the undoing of S84's second fix.
 
 ## Changed tests
@@ -170,6 +173,24 @@ A third comparison, with a rewritten script for the same store. The last three r
 
 By the medians, `count` is now 8% slower, `score` 12% and an erasure 16%. Until an erasure, the three queries take 1.5, 1.8 and 1.3 times as long. S58's search for private records is the likely cause,
 which was not isolated. For one sample that search grows with the batch.
+
+The last comparison, with another region and other weights than before:
+
+| Step | 59e34c3b | 01228411 |
+|---|---|---|
+| The three ingests | 4,637, 3,332, 3,741 | 3,627, 3,621, 3,742 |
+| `wait` | 1,137, 1,220, 1,178 | 1,202, 1,281, 1,243 |
+| `view -Ou` of 200 kb | 70, 70, 76 | 80, 83, 87 |
+| `view -Ou` of one sample | 48, 47, 52 | 54, 51, 55 |
+| `count` | 75, 74, 89 | 84, 92, 92 |
+| `score` of every fifth allele | 135, 135, 146 | 176, 174, 187 |
+| A withdrawal and its erasure | 2,133, 2,149, 2,179 | 2,563, 2,585, 2,573 |
+| Pending: 200 kb | 67, 70, 72 | 89, 101, 94 |
+| Pending: one sample | 75, 70, 80 | 126, 136, 135 |
+| Pending: `count` | 99, 98, 112 | 151, 155, 162 |
+
+By the medians a gene is 19% slower, a genome 13%, `count` 23%, `score` 30% and an erasure 20%; the ranges of the genome and of `count` overlap. Until an erasure the three queries take
+1.3, 1.8 and 1.6 times as long. The causes were not isolated, and the larger benchmarks of docs/performance.md were not repeated.
 
 - **Undefined AF.** In real joint calls split into batches, 420 of 6,109 alleles of 1000 Genomes lose their AF, 1 of 849 of Hail's, 7 of 115 of cyvcf2's and 0 of 17 of Glow's. None had
   lacked it. [Another split](leads-cells.md) gives 303, 1, 10 and 1, and has figures with `--callable`. One undecided row fails a query with a bound of AF, which is likely for whole genomes of large cohorts, and no option skips such rows.
