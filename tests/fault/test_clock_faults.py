@@ -2,12 +2,10 @@
 
 import contextlib
 import datetime
-import os
 import signal
 import struct
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 from fault_clusters import SECONDS_PER_DAY, start_cluster_with_clocks
@@ -19,6 +17,7 @@ from harness.client_config import write_client_config
 from harness.command_results import get_last_line, try_command
 from harness.compilation import compile_library
 from harness.deployment import read_server_config
+from harness.descriptors import list_open_paths
 from harness.errors import TriggerError, require_condition
 from harness.modes import IS_CONTROL
 from harness.servers import kill_all_machines, signal_servers
@@ -245,8 +244,7 @@ def test_stopped_clock_extends_no_epoch_lease(directory, exit_stack):
 
 def has_socket(process_id):
     with contextlib.suppress(OSError):
-        paths = Path(f"/proc/{process_id}/fd").iterdir()
-        return any(os.readlink(path).startswith("socket:") for path in paths)
+        return any(path.startswith("socket:") for path in list_open_paths(process_id))
     return False
 
 

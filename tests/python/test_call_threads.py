@@ -52,10 +52,10 @@ print(os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]))
 INTERRUPT_PROGRAM = """
 import os, signal, fidelis
 from harness import wait_until
+from harness.descriptors import list_open_paths
 
 def list_sockets():
-    paths = (os.path.realpath(entry) for entry in os.scandir("/proc/self/fd"))
-    return {path for path in paths if "socket:" in path}
+    return {path for path in list_open_paths(os.getpid()) if path.startswith("socket:")}
 
 signal.signal(signal.SIGALRM, signal.default_int_handler)
 variants = {"variants": ["chr1:10:A:C", "absent"], "force_variants": True}

@@ -222,13 +222,14 @@ CLIENT_SOURCE = """
 import os, signal, threading, fidelis
 from pathlib import Path
 from harness import wait_until
+from harness.descriptors import list_open_paths
 
 def send_interrupt():
     wait_until(Path("has_read_output").exists)
     os.kill(os.getpid(), signal.SIGINT)
 
 def is_output_closed():
-    return not any(os.path.realpath(p).endswith(".pgen") for p in Path("/proc/self/fd").iterdir())
+    return not any(path.endswith(".pgen") for path in list_open_paths(os.getpid()))
 
 signal.signal(signal.SIGINT, signal.default_int_handler)
 client = fidelis.connect(thread_count=2)
