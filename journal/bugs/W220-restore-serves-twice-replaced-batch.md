@@ -1,6 +1,6 @@
 # W220: a restore served a batch whose replacement was replaced too
 
-Status: open. It is fixed unless the record of the replacement's commit is lost too.
+Status: fixed.
 
 - **Found by** a model that tested the fix of [W208](W208-restore-prefers-replaced-batch.md), and reproduced by another.
 - **Symptom.** Three generations of a batch had the samples A; A and B; and B and C. The cluster lost each. The restore served the third and the obsolete first, and exited with 1.
@@ -14,13 +14,11 @@ Status: open. It is fixed unless the record of the replacement's commit is lost 
   records of its commit keep, and stores only the result. That also covers one that an earlier version has pruned. Like a catalog recovery, it compares no definitions or REF bases, which the erasure has deleted.
   A replacement that the cluster lost before any run saw it has left no trace, so no fix is possible there.
 - **Lower sequences.** A model found that comparison skipped after all disks had returned to an old image, which uses sequences again. They now only break a tie of the commits' times.
-- **Remainder,** by the same model. If no run has copied the withdrawn replacement, and a forced recovery has lost the record of its commit, nothing has its names. The restore then serves the lost batch
-  and exits with 0. No sample that was withdrawn by name returns. No fix has been built: the run could mark every earlier lost batch as possibly replaced, unless the withdrawal was imported by a restore.
+- **Lost names.** The same model found that nothing has the names of an uncopied, withdrawn replacement once the record of its commit is lost too. The restore served the lost batch and exited with 0.
+  `create` now marks every earlier lost batch as possibly replaced. It exempts a withdrawal that a restore has imported, and a batch that was committed before the last run without a loss.
+  Keeping the names' hashes in the withdrawal's record was rejected: it would not help the withdrawals that are already stored.
 - **Cost.** An obsolete batch no longer stands in for a replacement whose files are damaged or pruned. A new field in `BackupBatch`.
-
-**Test,** which is expected to fail:
-
-- `tests/cluster/test_restore_comparisons.py::test_restore_omits_a_batch_whose_replacement_has_lost_its_commit`
+  A lost batch needs `--batch`, as the error says, also if the withdrawn batch without names was unrelated to it.
 
 **Regression tests.**
 
@@ -29,3 +27,5 @@ Status: open. It is fixed unless the record of the replacement's commit is lost 
 - `tests/cluster/test_restore_comparisons.py::test_restore_omits_a_batch_whose_replacement_is_pruned`
 - `tests/cluster/test_restore_comparisons.py::test_restore_omits_a_batch_whose_replacement_was_never_copied`
 - `tests/cluster/test_restore_comparisons.py::test_restore_omits_a_batch_whose_replacement_has_a_lower_sequence`
+- `tests/cluster/test_restore_comparisons.py::test_restore_omits_a_batch_whose_replacement_has_lost_its_commit`
+- `tests/cluster/test_restore_comparisons.py::test_restore_serves_a_batch_that_no_nameless_withdrawal_has_replaced`

@@ -103,6 +103,14 @@ Status mark_batches_replaced_in_cluster(Session& session, const BackupDirectory&
         if (response.has_code(ErrorCode::kNotFound)) break;
         names = FIDELIS_TRY(std::move(response));
       }
+      if (names->name_hashes().empty()) {
+        // It may have had any sample. No batch of the backup was lost up to the snapshot's time,
+        // unless an earlier release has missed it.
+        if (record.commit_unix_seconds() >= snapshot.unix_seconds() ||
+            batch.omission_run_number() == 0)
+          batch.set_deleted_replacement_name(record.batch_name());
+        continue;
+      }
       // No restore serves a batch with an unreadable manifest.
       const Result<LoadedBatch> omitted = load_batch(directory, batch);
       if (omitted && std::ranges::any_of(names->name_hashes(), [&](uint64_t hash) {

@@ -15,7 +15,8 @@ void mark_replaced_batches(const BackupDirectory& directory, const proto::Backup
                            const proto::BackupBatch& pruned_batch, proto::BackupSnapshot& snapshot);
 
 /// The same for each withdrawn batch without files. It compares the hashes of the sample names,
-/// which only the cluster has. Errors: those of Session::call_coordinator().
+/// which only the cluster has. If those are lost, the batch may have replaced any earlier one.
+/// Errors: those of Session::call_coordinator().
 Status mark_batches_replaced_in_cluster(Session& session, const BackupDirectory& directory,
                                         proto::BackupSnapshot& snapshot);
 

@@ -171,18 +171,50 @@ def test_restore_omits_a_batch_whose_replacement_has_a_lower_sequence(cluster, d
     assert restore_after_loss(cluster, directory / "backup") == ["K"]
 
 
-@pytest.mark.xfail(reason="W220", strict=True)
+def ingest_withdrawn_batch(cluster, name, samples):
+    """Returns the copies of the commit's record."""
+    ingest_samples(cluster, name, samples)
+    record_paths = list_last_event_records(cluster)
+    cluster.run_command("withdraw", "--yes", f"--batch={name}")
+    cluster.wait_for_chunks()
+    return record_paths
+
+
 def test_restore_omits_a_batch_whose_replacement_has_lost_its_commit(cluster, directory):
+    """Regression test for W220."""
     ingest_samples(cluster, "kept", ["K"])
     chunk_paths = ingest_samples(cluster, "first", ["S"])
     cluster.run_command("backup", "create", directory / "backup")
     recover_without_files(cluster, chunk_paths)
-    ingest_samples(cluster, "second", ["S"])
-    record_paths = list_last_event_records(cluster)
-    cluster.run_command("withdraw", "--yes", "--batch=second")
-    cluster.wait_for_chunks()
-    recover_without_files(cluster, record_paths)
+    recover_without_files(cluster, ingest_withdrawn_batch(cluster, "second", ["S"]))
     assert restore_after_loss(cluster, directory / "backup") == ["K"]
+    restore = ("backup", "restore", directory / "backup", "--yes")
+    assert '"second" has or may have replaced it; --batch' in run_failing(cluster, *restore)
+    cluster.run_command(*restore, "--batch=first")
+    assert list_samples(cluster) == ["K", "S"]
+
+
+def test_restore_serves_a_batch_that_no_nameless_withdrawal_has_replaced(cluster, directory):
+    """Regression test for W220. The cluster has no names of either withdrawn batch: "earlier"
+    precedes a backup without a loss, and "imported" comes from a restore."""
+    create = ("backup", "create", directory / "backup")
+    restore = ("backup", "restore", directory / "backup", "--yes")
+    ingest_samples(cluster, "kept", ["K"])
+    chunk_paths = ingest_samples(cluster, "first", ["S"])
+    record_paths = ingest_withdrawn_batch(cluster, "earlier", ["T"])
+    commit_seconds = int(time.time())
+    # A commit's time has whole seconds.
+    wait_until(lambda: int(time.time()) > commit_seconds)
+    cluster.run_command(*create)
+    recover_without_files(cluster, [*chunk_paths, *record_paths])
+    ingest_withdrawn_batch(cluster, "imported", ["U"])
+    assert restore_after_loss(cluster, directory / "backup") == ["K", "S"]
+
+    cluster.wait_for_chunks()
+    recover_without_files(cluster, list_chunk_files(cluster))
+    assert 'has lost batch "first"' in run_failing(cluster, *create)
+    cluster.run_command(*restore)
+    assert list_samples(cluster) == ["K", "S"]
 
 
 def test_backup_keeps_an_annotation_after_two_lost_imports(cluster, directory):

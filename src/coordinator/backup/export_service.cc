@@ -30,6 +30,16 @@ Result<const Batch*> get_committed_batch(const CatalogSnapshot& snapshot, uint64
   return make_error(ErrorCode::kNotFound, "no committed batch has attempt_id={:016x}", attempt_id);
 }
 
+/// Whether a restore or a recovery has created `withdrawn` in that state, so that it has no commit.
+bool was_added_as_withdrawn(const CatalogSnapshot& snapshot, const proto::BatchRecord& withdrawn) {
+  const auto event =
+      snapshot.parse_value<proto::CatalogEvent>(make_event_key(withdrawn.commit_sequence()));
+  return std::ranges::any_of(list_batch_writes(event), [&](const proto::BatchRecord& record) {
+    return record.attempt_id() == withdrawn.attempt_id() &&
+           record.state() == proto::BATCH_STATE_WITHDRAWN;
+  });
+}
+
 void add_batches(const CatalogSnapshot& snapshot, proto::BackupSnapshot& response) {
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
     if (!batch->is_committed() && batch->record.state() != proto::BATCH_STATE_WITHDRAWN &&
@@ -227,8 +237,10 @@ Result<proto::ExportManifestResponse> ExportService::export_manifest(
   proto::ExportManifestResponse response;
   if (request.is_withdrawn()) {
     const Batch* withdrawn = snapshot->find_batch(request.attempt_id());
-    if (withdrawn == nullptr || withdrawn->record.state() != proto::BATCH_STATE_WITHDRAWN) {
-      return make_error(ErrorCode::kNotFound, "no withdrawn batch has attempt_id={:016x}",
+    if (withdrawn == nullptr || withdrawn->record.state() != proto::BATCH_STATE_WITHDRAWN ||
+        was_added_as_withdrawn(*snapshot, withdrawn->record)) {
+      return make_error(ErrorCode::kNotFound,
+                        "no batch with attempt_id={:016x} was committed and then withdrawn",
                         request.attempt_id());
     }
     *response.mutable_name_hashes() =
