@@ -10,6 +10,7 @@ import pytest
 
 from harness import run_program, wait_until
 from harness.catalog_faults import recover_and_resume
+from harness.chunk_files import list_chunk_files
 from harness.etcd_gateway import call_etcd, find_etcd_leader
 from harness.literal_batches import write_literal_batch
 from harness.small_vcf import write_small_vcf
@@ -399,7 +400,7 @@ def test_part_that_a_recovery_left_out_stays_out(cluster, tmp_path):
     def ingest_part(number):
         path = write_literal_batch(tmp_path / "part.vcf", ["A"], [f"{number}00 A G . . GT 0/1"])
         cluster.ingest_batch("draft", f"--part={number}/3", path, wait=True)
-        return set(cluster.directory.rglob("*.chunk"))
+        return set(list_chunk_files(cluster))
 
     first_paths = ingest_part(1)
     chunks = {path: path.read_bytes() for path in ingest_part(2) - first_paths}

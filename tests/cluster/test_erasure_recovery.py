@@ -87,7 +87,7 @@ def test_drain_fails_while_the_machine_keeps_unlisted_chunks(start_cluster, tmp_
     [attempt_id] = cluster.get_status()["erasure"]["unlisted_attempt_ids"]
     pattern = f"{attempt_id}-*.chunk"
     machine = next(cluster.directory.glob(f"machines/*/chunks/*/{pattern}")).parts[-4]
-    directory = cluster.get_machine_directory(machine)
+    directory = cluster.get_machine_directory(machine) / "chunks"
     unlisted_paths = set(directory.rglob(pattern))
 
     result = cluster.run_command("admin", "drain", machine, check=False)

@@ -84,9 +84,9 @@ def test_first_start_follows_the_replacement_of_a_voter(deployment, directory):
     deployment.configure_hosts(hosts, "--coordinator-option=etcd.replacement_timeout_seconds=5")
     deployment.install_files(hosts)
     deployment.start_hosts(hosts, "coordinator")
-    wait_until(lambda: len(list(directory.glob("state/*/etcd/**/member"))) >= 7)
+    wait_until(lambda: len(list(directory.glob("state/*/etcd/member"))) >= 7)
     deployment.stop_hosts(hosts[:1], signal_number=signal.SIGKILL)
-    wait_until(lambda: list(directory.glob(f"state/{hosts[7]}/etcd/**/member")), timeout=120)
+    wait_until((directory / "state" / hosts[7] / "etcd/member").exists, timeout=120)
     deployment.start_hosts(hosts)
     deployment.wait_for_hosts(8)
 

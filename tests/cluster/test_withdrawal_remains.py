@@ -77,6 +77,7 @@ def test_erasure_removes_unreadable_copies_of_the_manifest(start_cluster, direct
     cluster.run_command("admin", "resume-maintenance")
     cluster.wait_for_chunks()
     assert cluster.get_status()["erasure"]["is_complete"]
+    cluster.stop_cluster()
     assert [path for path in withdrawn_path.parent.iterdir() if frame in path.read_bytes()] == []
     lose_and_recover_catalog(cluster)
     assert list_samples(cluster) == ["kept"]

@@ -56,7 +56,7 @@ def ingest_and_withdraw(cluster, directory, withdrawn_length, variant):
 def read_stored_ends(directory):
     """Returns each SiteSpan.max_end in the commit records under `directory`."""
     ends = set()
-    for path in directory.rglob("event.*.record"):
+    for path in directory.glob("machines/*/chunks/*/records/event.*.record"):
         for frame in parse_fields(path.read_bytes()[:-CHECKSUM_SIZE_BYTES])[2]:
             content = parse_fields(pa.input_stream(pa.py_buffer(frame), "zstd").read())
             # Manifest.format_version is a varint, and PartDescription.site_groups is a map.

@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import glob
 import json
 from concurrent.futures import ThreadPoolExecutor
 
@@ -35,7 +36,10 @@ def compact_raft_log(cluster: Cluster) -> None:
 
     def find_snapshot_or_append() -> bool:
         leader = find_etcd_leader(cluster)
-        if any(cluster.get_machine_directory(leader).glob("etcd/**/*.snap")):
+        # Path.glob() raises if the supervisor deletes a directory during the listing.
+        if glob.glob(
+            "etcd/**/*.snap", root_dir=cluster.get_machine_directory(leader), recursive=True
+        ):
             return True
         with ThreadPoolExecutor(WRITER_COUNT) as executor, contextlib.suppress(OSError):
             list(executor.map(append_entries, [leader] * WRITER_COUNT))

@@ -224,11 +224,11 @@ def test_stripe_index_is_unique_after_second_recovery(directory):
 
     def ingest_part(number, genotype):
         """Returns the new chunk files."""
-        former_paths = set(cluster.directory.rglob("*.chunk"))
+        former_paths = set(list_chunk_files(cluster))
         records = [f"{number}00 A G . . GT {genotype}"]
         path = write_literal_batch(directory / "part.vcf", ["A"], records)
         cluster.ingest_batch("draft", f"--part={number}/2", path, wait=True)
-        return set(cluster.directory.rglob("*.chunk")) - former_paths
+        return set(list_chunk_files(cluster)) - former_paths
 
     with Cluster(directory / "cluster") as cluster:
         ingest_part(1, "0/1")

@@ -22,7 +22,9 @@ def list_event_records(cluster: Cluster) -> dict[int, list[Path]]:
     """Returns the copies by sequence, in ascending order."""
     records: dict[int, list[Path]] = {}
     for path in cluster.directory.glob("machines/*/chunks/*/records/event.*"):
-        records.setdefault(int(path.name.split(".")[1]), []).append(path)
+        # The maintenance leader may be writing an acknowledged record a second time.
+        if path.suffix != ".tmp":
+            records.setdefault(int(path.name.split(".")[1]), []).append(path)
     return dict(sorted(records.items()))
 
 

@@ -1,14 +1,28 @@
 """A production deployment on one machine."""
 
+import errno
 import json
 import os
 import random
 import re
 import signal
+import socket
 import subprocess
 
 from harness.cohort import split_records
 from harness.commands import get_program_path, run_program, wait_until
+
+
+def reserve_address_prefix(reservation):
+    """Returns a prefix that no other deployment gets until the Unix socket `reservation` closes."""
+    while True:
+        prefix = f"127.{random.randrange(64, 250)}.{random.randrange(1, 250)}"
+        try:
+            reservation.bind(f"\0fidelis-deployment-{prefix}")
+            return prefix
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
 
 
 class Deployment:
@@ -17,7 +31,8 @@ class Deployment:
     def __init__(self, directory):
         self.directory = directory
         self.site_directory = directory / "site"
-        self.address_prefix = f"127.{random.randrange(64, 250)}.{random.randrange(1, 250)}"
+        self.reservation = socket.socket(socket.AF_UNIX)
+        self.address_prefix = reserve_address_prefix(self.reservation)
         self.program_path = get_program_path()
         self.processes = {}
         directory.mkdir(parents=True, exist_ok=True)
@@ -27,6 +42,7 @@ class Deployment:
 
     def __exit__(self, *_):
         self.stop_hosts({host for host, _ in self.processes}, signal_number=signal.SIGKILL)
+        self.reservation.close()
 
     @staticmethod
     def make_host_names(first_number, last_number):

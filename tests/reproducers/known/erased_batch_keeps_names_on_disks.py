@@ -37,6 +37,8 @@ def check_promise(cluster, directory):
     cluster.run_command("wait", "--timeout", 60)
     if not cluster.get_status()["erasure"]["is_complete"]:
         raise TriggerNotReached("the erasure is not complete")
+    log_step(cluster.run_command("status").stdout)
+    cluster.stop_machines()
     paths = [
         *cluster.directory.glob("machines/*/chunks/*/records/*"),
         *cluster.directory.glob("machines/machine-00/etcd/**/*.wal"),
@@ -44,7 +46,6 @@ def check_promise(cluster, directory):
     counts = collections.Counter(
         path.suffix for path in paths if contains_name(path.read_bytes(), NAME.encode())
     )
-    log_step(cluster.run_command("status").stdout)
     return bool(
         counts
     ), f"files with the name after the erasure: expected={{}} actual={dict(counts)}"
