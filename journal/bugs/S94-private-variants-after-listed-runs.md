@@ -8,8 +8,8 @@ Status: open. It needs a batch of a version before 0.4.0, without `--unlisted`, 
   its last run then covered the rest of the batch, whatever its declaration.
 - **Fixed so far.** The list has up to 262,144 runs, and the lists of one command about 8 million. The later records follow the rule of an absent list, with a warning: under `--unlisted reference`
   none without a remaining carrier forms a row, so nothing leaks. Without a declaration they all keep their rows, which is what remains.
-- **Review.** A model found that the batches after a command's 8 million runs got a list of one run, and leaked for good. Such a command is now refused before it withdraws anything. Only the
-  tester's script of 44 batches has checked that.
+- **Review.** A model found that the batches after a command's 8 million runs got a list of one run, and leaked for good. Such a command is now refused before it withdraws anything. The
+  tester's script checked that with 44 batches, and `tests/unit/operations/carrierless_lists_test.cc` does with generated lists.
 - **Options.**
 
   | Option | Why not |

@@ -9,6 +9,6 @@ Status: fixed.
   A dataset's plan lists the renamed keys of its opening, and a chunk fails with a conflict for a later one.
 - **Cost.** That also refuses a key that only other batches ever defined.
 
-**Regression tests.**
+**Regression tests.** With the fix reverted, both the dataset's half and the commands' half fail.
 
 - `tests/python/test_renamed_keys.py::test_former_name_of_a_key_is_refused`

@@ -41,17 +41,14 @@ Result<proto::WithdrawRequest> make_withdraw_request(const Withdrawal& withdrawa
   return request;
 }
 
-/// A failed count only warns, because no damage may prevent a withdrawal.
-/// Errors: kInvalidArgument if the lists may not fit one request.
-Status add_carrierless_sites(const std::shared_ptr<Session>& session,
-                             const proto::WithdrawResponse& scope,
-                             proto::WithdrawRequest& request) {
+}  // namespace
+
+Status add_carrierless_sites(const proto::WithdrawResponse& scope,
+                             const CarrierlessSearch& find_sites, proto::WithdrawRequest& request) {
   // An event has two copies of a record, within etcd's request limit.
   constexpr size_t kMaxCarrierlessRunCount = 262144;
   // The request has every batch's list within kMaxMessageBytes. A run has 2 to 4 bytes on average.
   size_t available_run_count = kMaxMessageBytes / 8;
-  if (scope.unmarked_batches().empty()) return {};
-  ScanClient client(session, {.index_cache_bytes = 0, .site_cache_bytes = 0});
   for (const auto& [attempt_id, name] : scope.unmarked_batches()) {
     if (available_run_count < kMaxCarrierlessRunCount) {
       return make_error(
@@ -60,7 +57,7 @@ Status add_carrierless_sites(const std::shared_ptr<Session>& session,
           "{} batches of an earlier version; withdraw the samples of up to {} batches at a time",
           scope.unmarked_batches().size(), kMaxMessageBytes / 8 / kMaxCarrierlessRunCount);
     }
-    auto sites = find_carrierless_sites(client, attempt_id, name, kMaxCarrierlessRunCount);
+    auto sites = find_sites(attempt_id, name, kMaxCarrierlessRunCount);
     if (sites) {
       available_run_count -= std::min<size_t>(available_run_count, sites->bound_gaps_size() / 2);
       (*request.mutable_carrierless_sites())[attempt_id] = sites.take_value();
@@ -74,8 +71,6 @@ Status add_carrierless_sites(const std::shared_ptr<Session>& session,
   }
   return {};
 }
-
-}  // namespace
 
 Result<proto::FreezeSummary> create_freeze(Session& session, const std::string& name) {
   proto::CreateFreezeRequest request;
@@ -96,7 +91,11 @@ Result<proto::WithdrawResponse> withdraw_data(const std::shared_ptr<Session>& se
   auto scope = FIDELIS_TRY(session->call_coordinator<proto::WithdrawResponse>(request));
   if (withdrawal.is_dry_run) return scope;
   if (withdrawal.confirm_scope) FIDELIS_TRY(withdrawal.confirm_scope(scope));
-  FIDELIS_TRY(add_carrierless_sites(session, scope, request));
+  if (!scope.unmarked_batches().empty()) {
+    ScanClient client(session, {.index_cache_bytes = 0, .site_cache_bytes = 0});
+    FIDELIS_TRY(add_carrierless_sites(
+        scope, std::bind_front(find_carrierless_sites, std::ref(client)), request));
+  }
   request.set_is_dry_run(false);
   request.set_max_commit_sequence(scope.sequence());
   *request.mutable_decision_scope() = scope.decision_scope();

@@ -34,6 +34,16 @@ struct Withdrawal {
   std::function<Status(const proto::WithdrawResponse&)> confirm_scope = nullptr;
 };
 
+/// As find_carrierless_sites().
+using CarrierlessSearch = std::function<Result<proto::SiteRuns>(
+    uint64_t attempt_id, const std::string& batch_name, size_t max_run_count)>;
+
+/// A step of withdraw_data(), which adds a list to `request` for each unmarked batch of `scope`. A
+/// failed search only warns, because no damage may prevent a withdrawal.
+/// Errors: kInvalidArgument if the lists may not fit one request.
+Status add_carrierless_sites(const proto::WithdrawResponse& scope,
+                             const CarrierlessSearch& find_sites, proto::WithdrawRequest& request);
+
 /// On return no new scan has the samples, and the cluster erases them. It cannot be undone, and is
 /// safe to repeat. Needs the admin role. Errors: kNotFound for a name, and nothing is withdrawn;
 /// kFailedPrecondition when a name has passed to a later batch.
