@@ -22,8 +22,8 @@ def check_variant_count(count):
         sys.exit(f"only {count} of {stats['weight_count']} variants were scored")
 
 
-def run_query(*arguments):
-    text = subprocess.check_output(["fidelis", *arguments, "-H"], text=True)
+def run_query(*arguments, stderr=None):
+    text = subprocess.check_output(["fidelis", *arguments, "-H"], text=True, stderr=stderr)
     return [line.split("\t") for line in text.splitlines()]
 
 
@@ -33,17 +33,24 @@ def strip_prefix(name):
 
 def normalize_contig(name):
     name = strip_prefix(name)
-    return {"23": "X", "XY": "X", "25": "X", "24": "Y", "M": "MT", "26": "MT"}.get(name, name)
+    return {"23": "X", "XY": "X", "PAR1": "X", "PAR2": "X", "25": "X", "24": "Y", "M": "MT", "26": "MT"}.get(name, name)
+
+
+def selects_variant(name, variant):
+    """Returns whether the store finds `variant` under the contig `name`."""
+    path = write_table("variant.tsv", ["chrom", "pos", "ref", "alt"], [(name, *variant[1:])])
+    rows = run_query("count", "--variants-file", path, "--force-variants", *options, stderr=subprocess.DEVNULL)
+    return any(row[0] == variant[0] for row in rows)
 
 
 @functools.cache
-def list_store_contigs(name, contigs):
-    """A number is a code of PLINK only where the store has no contig of that very name."""
-    aliases = [contig for contig in contigs if normalize_contig(contig) == normalize_contig(name)]
-    exact_names = [contig for contig in aliases if strip_prefix(contig) == strip_prefix(name)]
-    if exact_names and strip_prefix(name).isdigit():
-        return exact_names
-    return [contig for contig in aliases if not strip_prefix(contig).isdigit()] or aliases
+def list_store_contigs(name, variants):
+    """`variants` has one of each contig. Only the store can tell whether 23 and 25 are parts of X."""
+    aliases = {variant[0]: variant for variant in variants if normalize_contig(variant[0]) == normalize_contig(name)}
+    contigs = [contig for contig in aliases if strip_prefix(contig) == strip_prefix(name)]
+    if not contigs or not strip_prefix(name).isdigit():
+        contigs = [contig for contig in aliases if not strip_prefix(contig).isdigit()] or aliases
+    return [contig for contig, variant in aliases.items() if contig in contigs or selects_variant(name, variant)]
 
 
 def trim_allele(contig, position, first_allele, second_allele):
@@ -61,7 +68,7 @@ def write_table(name, header, rows):
     return directory / name
 
 
-def read_entries(contigs):
+def read_entries(variants):
     """Yields the contig, position, IDs, effect allele, other alleles and weight."""
     open_file = gzip.open if weights_path.suffix == ".gz" else open
     with open_file(weights_path, "rt", encoding="utf-8-sig") as file:
@@ -71,7 +78,7 @@ def read_entries(contigs):
         if not {contig, position, "effect_allele", "effect_weight"} <= set(entries.fieldnames):
             sys.exit("missing calls need a tab-separated file of the PGS Catalog with positions")
         for entry in entries:
-            for name in list_store_contigs(entry[contig], contigs) if entry[position].isdigit() else ():
+            for name in list_store_contigs(entry[contig], variants) if entry[position].isdigit() else ():
                 others = entry.get("other_allele") or entry.get("hm_inferOtherAllele", "")
                 others = [other for other in others.upper().replace("/", ",").split(",") if other.isalpha()]
                 variant_ids = {entry.get("hm_rsID", ""), entry.get("rsID", "")} - {"", "."}
@@ -202,9 +209,9 @@ def find_ploidy(allele):
     return max(1, *(int(row[1]) for row in run_query("score", "--weights", path, *options)))
 
 
-def impute_missing_calls(contigs):
+def impute_missing_calls(variants):
     """Returns by sample what its missing calls add to SCORE_SUM and to ALLELE_CT."""
-    entries = list(read_entries(contigs))
+    entries = list(read_entries(variants))
     records = read_records({(entry[0], entry[1], entry[1] + len(entry[3]) - 1) for entry in entries})
     matches = [(*match_entry(records, *entry), weight) for *entry, weight in entries]
     reference_alleles = [alleles for alleles, kind, *_ in matches if kind == "REF"]
@@ -283,7 +290,7 @@ alleles = run_query("count", "--variants-file", weights_path, "--force-variants"
 imputed = {}
 # N_MISSING and N_UNLISTED. The counts show half calls.
 if len(set(counts.values())) > 1 or any(row[11:13] != ["0", "0"] for row in alleles):
-    imputed = impute_missing_calls(frozenset(row[0] for row in alleles))
+    imputed = impute_missing_calls(tuple({row[0]: tuple(row[:4]) for row in alleles}.values()))
 averages = {}
 for name, count, total in rows:
     added_sum, added_count = imputed.get(name, (0, 0))

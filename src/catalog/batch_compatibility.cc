@@ -45,6 +45,13 @@ Status check_contigs(const proto::Manifest& manifest,
     names_by_normal_form.emplace(normalize_name(stored_naming, contig.name()), contig.name());
   }
   const std::set<std::string_view> used_names = list_contigs_with_records(manifest);
+  // Records on it beside those on its letter show that a stored number is no code.
+  const auto is_shown_autosome = [&](std::string_view name) {
+    const auto own = std::ranges::find(manifest.contigs(), name, &proto::Contig::name);
+    return used_names.contains(name) && own->length() != 0 && own->length() == lengths.at(name) &&
+           ContigNaming::may_be_code(naming.normalize_name(name)) &&
+           !stored_naming.confirms_codes() && has_autosome_beside_letter(std::array{&manifest});
+  };
   for (const proto::Contig& contig : manifest.contigs()) {
     if (const auto length = lengths.find(contig.name()); length != lengths.end()) {
       if (contig.length() == 0 || length->second == 0 || contig.length() == length->second)
@@ -56,7 +63,7 @@ Status check_contigs(const proto::Manifest& manifest,
     }
     const auto alias = names_by_normal_form.find(normalize_name(naming, contig.name()));
     // A header may declare both spellings, if its records have the store's.
-    if (alias != names_by_normal_form.end() &&
+    if (alias != names_by_normal_form.end() && !is_shown_autosome(alias->second) &&
         (used_names.contains(contig.name()) ||
          std::ranges::count(manifest.contigs(), alias->second, &proto::Contig::name) == 0)) {
       return make_error(ErrorCode::kFailedPrecondition,

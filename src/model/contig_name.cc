@@ -270,7 +270,10 @@ std::vector<const proto::Contig*> ContigFinder::list_contigs(std::string_view na
     const std::string own_name = find_name(name);
     std::erase_if(contigs, [&](const proto::Contig* contig) { return contig->name() != own_name; });
   }
-  if (form != "x") return contigs;
+  // `name` may be a code that selects X, or an accession of another assembly's X that does not.
+  const bool selects_x = spellings.empty() ? form == "x" && get_contigs("x").empty()
+                                           : naming_.normalize_name(spellings[0]->name()) == "x";
+  if (!selects_x) return contigs;
   for (const std::string_view part : {"xy", "par1", "par2"})
     std::ranges::copy(get_contigs(part), std::back_inserter(contigs));
   return contigs;

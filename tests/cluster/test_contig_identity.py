@@ -310,19 +310,53 @@ def test_code_of_the_pseudoautosomal_regions_is_scored(cluster, tmp_path, ingest
     assert score_coded_contigs(cluster, tmp_path, "25").stdout.split()[1:3] == ["2", "2"]
 
 
-@pytest.mark.xfail(reason="D116", raises=AssertionError, strict=True)
-def test_listed_code_of_x_matches_on_xy(cluster, ingest_records):
+@pytest.mark.parametrize(("contig", "listed_contig"), [("XY", "23"), ("PAR1", "XY")])
+def test_listed_code_of_x_matches_on_xy(cluster, ingest_records, contig, listed_contig):
+    """Regression test for D116."""
+    ingest_records("a", {"X": None, contig: None}, ["X 5000000 0/1", f"{contig} 100000 1/1"])
+    assert list_columns(cluster, [0], "count", f"--variants={listed_contig}:100000:A:G") == [contig]
+
+
+def test_gene_on_the_code_of_x_includes_xy(cluster, tmp_path, ingest_records):
+    """Regression test for W226."""
     ingest_records("a", {"X": None, "XY": None}, ["X 5000000 0/1", "XY 100000 1/1"])
-    result = cluster.run_command("count", "-H", "--variants=23:100000:A:G", check=False)
-    assert result.stdout.startswith("XY\t100000"), result.stderr
+    import_genes(cluster, tmp_path, "23\t99000\t101000\tGENE\n")
+    assert list_columns(cluster, [0], "count", "--gene=GENE") == ["XY"]
 
 
-@pytest.mark.xfail(reason="D116", raises=AssertionError, strict=True)
-def test_batch_that_shows_the_autosomes_may_come_last(ingest_records):
-    autosomes, letter = {"23": 51_730_624, "24": 42_448_106}, {"X": 143_533_695}
-    ingest_records("b", autosomes, ["23 100 0/1"])
-    result = ingest_records("a", autosomes | letter, ["23 100 0/1", "X 100 0/1"], check=False)
-    assert result.returncode == 0, result.stderr
+def test_accession_of_another_assembly_does_not_match_on_xy(cluster, ingest_records):
+    """Regression test for W226. Version 10 is that of GRCh37."""
+    ingest_records("a", {"X": GRCH38_LENGTHS["X"], "XY": None}, ["X 5000000 0/1", "XY 100000 1/1"])
+    assert list_columns(cluster, [0], "count", "--variants=NC_000023.11:100000:A:G") == ["XY"]
+    result = cluster.run_command("count", "--variants=NC_000023.10:100000:A:G", check=False)
+    assert "in no batch" in result.stderr
+
+
+@pytest.mark.parametrize("order", ["ab", "ba"])
+def test_batch_that_shows_the_autosomes_may_come_last(cluster, tmp_path, ingest_records, order):
+    """Regression test for D116. On chrY, b1 would be taken to lack the contig."""
+    autosomes = {"23": 51_730_624, "24": 42_448_106}
+    batches = {
+        "a": (autosomes | {"X": 143_533_695}, ["23 100 0/1", "24 100 1/1", "X 100 0/1"]),
+        "b": (autosomes, ["23 100 0/1 0/0", "24 200 0/1 ./."]),
+    }
+    for name in order:
+        ingest_records(name, *batches[name], "--unlisted=reference")
+    rows = list_columns(cluster, [0, 4, 5], "count", "-r23,24:100,X")
+    assert rows == ["23 2 6", "24 2 6", "X 1 2"]
+    assert score_coded_contigs(cluster, tmp_path, "24").stdout.split()[1:3] == ["2", "2"]
+
+
+@pytest.mark.parametrize(
+    ("stored_length", "length"), [(None, 51_730_624), (None, None), (154_000_000, 154_000_000)]
+)
+def test_later_batch_does_not_make_a_possible_code_an_autosome(
+    ingest_records, stored_length, length
+):
+    ingest_records("a", {"23": stored_length}, ["23 100 0/1"])
+    records = ["23 100 0/1", "X 200 0/1"]
+    result = ingest_records("b", {"23": length, "X": None}, records, check=False)
+    assert 'is named "23"' in result.stderr
 
 
 def test_autosome_24_of_a_human_assembly_is_refused(cluster, tmp_path, ingest_records):

@@ -302,6 +302,21 @@ def test_catalog_score_imputes_the_autosomes_of_another_species(start_cluster, t
     assert average == pytest.approx(3 * 2 * 0.75 / (2 * len(contigs)), rel=1e-4)
 
 
+@pytest.mark.parametrize("contigs", [("23", "25"), ("X", "XY"), ("X", "PAR1")], ids="_".join)
+def test_catalog_score_imputes_a_pseudoautosomal_entry_on_23(recipes, contigs):
+    """Regression test for D116. The third sample lacks the pseudoautosomal call."""
+    positions = range(5_000_000, 5_000_004)
+    records = [make_snp(contigs[0], position, ["0/1", "1/1", "0/0"]) for position in positions]
+    records.append(make_snp(contigs[1], 100_000, ["0/1", "1/1", "./."]))
+    recipes.add_batch("a", records, "missing")
+    weights = [Weight("23", *record[1:4], "G", 1) for record in records]
+    path = write_catalog_weights(recipes.directory / "weights.txt", weights)
+    result = recipes.run_example("catalog_score.sh", path)
+    assert "left out" not in result.stderr
+    average = float(result.stdout.splitlines()[3].split("\t")[1])
+    assert average == pytest.approx(2 * 0.75 / (2 * len(records)), rel=1e-4)
+
+
 def test_catalog_score_uses_both_columns_of_rs_numbers(recipes):
     """Regression test for D103. The store lacks rs77, and has the insertion rs99."""
     positions = range(100, 900, 100)
