@@ -16,6 +16,13 @@ TypedValue read_filters(const SiteBlock& sites, uint32_t site_index) {
   return filters.is_integer() ? filters : TypedValue{};
 }
 
+bool has_any_filter(const TypedValue& filters, std::span<const int32_t> filter_indexes) {
+  for (size_t index = 0; index < filters.shape.value_count; ++index) {
+    if (std::ranges::count(filter_indexes, filters.get_integer(index)) > 0) return true;
+  }
+  return false;
+}
+
 std::optional<Unlisted> get_declaration(const proto::Manifest& manifest) {
   if (manifest.unlisted_policy() == proto::UNLISTED_POLICY_REFERENCE) return Unlisted::kReference;
   if (manifest.unlisted_policy() == proto::UNLISTED_POLICY_MISSING) return Unlisted::kMissing;
@@ -136,10 +143,13 @@ Result<EvidenceCells> BatchRules::read_evidence_cells(const BatchRows& rows, uin
 
 bool BatchRules::has_listed_filter(const SiteBlock& sites, uint32_t site_index) const {
   const TypedValue filters = read_filters(sites, site_index);
-  for (size_t index = 0; index < filters.shape.value_count; ++index) {
-    if (std::ranges::count(*filter_indexes_, filters.get_integer(index)) > 0) return true;
-  }
+  if (has_any_filter(filters, *filter_indexes_)) return true;
   return filters.data.empty() && std::ranges::count(*filter_indexes_, kEmptyFilterIndex) > 0;
+}
+
+bool BatchRules::has_undecided_filter(const SiteBlock& sites, uint32_t site_index) const {
+  return !passes_filters(sites, site_index) &&
+         has_any_filter(read_filters(sites, site_index), undecided_filter_indexes);
 }
 
 bool BatchRules::block_passes_filters(const SiteBlock& sites, uint32_t site_index) const {

@@ -37,6 +37,8 @@ class BatchRules {
   }
   /// As passes_filters(), but a block without a FILTER passes too: gVCF writers leave it empty.
   bool block_passes_filters(const SiteBlock& sites, uint32_t site_index) const;
+  /// Whether the record fails the filters, and has one of `undecided_filter_indexes`.
+  bool has_undecided_filter(const SiteBlock& sites, uint32_t site_index) const;
   /// False when the header defines none of the filter names.
   bool may_pass_filters() const { return !filter_indexes_ || !filter_indexes_->empty(); }
 
@@ -92,6 +94,9 @@ class BatchRules {
   bool may_have_reference_blocks = false;
   /// Set by mask_absent_fields(). It is true once that has given its warning.
   std::shared_ptr<std::atomic<bool>> has_reported_absent_field;
+  /// For a batch without selected samples, the dictionary indexes of the FILTERs that a withdrawal
+  /// has renamed, if the query's list may have their former names.
+  std::vector<int32_t> undecided_filter_indexes;
   /// Null unless MatrixPlan::span_reader searches the batch for distant shifts.
   std::shared_ptr<const proto::ShiftRanges> shift_ranges;
   /// By contig, structural starts that the manifest may lack, from find_structural_starts().

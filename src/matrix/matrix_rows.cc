@@ -6,6 +6,7 @@
 #include "matrix/allele_split.h"
 #include "matrix/local_alleles.h"
 #include "matrix/reference_conflict.h"
+#include "matrix/undecided_filter.h"
 
 namespace fidelis {
 namespace {
@@ -119,6 +120,7 @@ Status visit_split_rows(const MatrixPlan& plan, const RowBlock& block,
 Status visit_matrix_rows(const MatrixPlan& plan, const RowBlock& block,
                          const RowVisitor& visit_row) {
   FIDELIS_TRY(check_block_references(plan, block));
+  FIDELIS_TRY(check_undecided_filters(plan, block));
   if (plan.row_form == RowForm::kSplit) return visit_split_rows(plan, block, visit_row);
   return plan.row_form == RowForm::kMerged ? visit_merged_rows(plan, block, visit_row)
                                            : visit_stored_rows(plan, block, visit_row);

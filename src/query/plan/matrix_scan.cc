@@ -78,28 +78,33 @@ bool defines_filter(const ScanBatch& batch, std::string_view name) {
 }
 
 /// A name that `batch` does not define may be the former one of a FILTER that a withdrawal has
-/// renamed, unless the list has all of the new names.
+/// renamed, unless the list has all of the new names. Sets `rules.undecided_filter_indexes`.
 Status check_renamed_filters(const ScanSnapshot& snapshot, const ScanBatch& batch,
-                             std::span<const std::string> filter_names) {
+                             std::span<const std::string> filter_names, BatchRules& rules) {
   const std::string prefix = make_renamed_id_prefix(batch.manifest->batch_name());
   const std::string& header_text = batch.manifest->header_text();
   if (header_text.find(prefix) == std::string::npos) return {};
-  const auto is_unlisted_filter = [&](const HeaderLine& line) {
+  std::vector<int32_t> unlisted_indexes;
+  for (const HeaderLine& line : parse_header_lines(header_text)) {
     const std::string_view id = line.find_attribute("ID");
-    return line.get_kind() == "FILTER" && id.starts_with(prefix) &&
-           std::ranges::count(filter_names, id) == 0;
-  };
-  if (std::ranges::none_of(parse_header_lines(header_text), is_unlisted_filter)) return {};
+    if (line.get_kind() == "FILTER" && id.starts_with(prefix) &&
+        std::ranges::count(filter_names, id) == 0)
+      unlisted_indexes.push_back(line.dictionary_index);
+  }
+  if (unlisted_indexes.empty()) return {};
   for (const std::string& name : filter_names) {
-    // An unselected batch gives no calls, so it does not refuse the filters of the selected ones.
-    const auto has_filter = [&](const ScanBatch& other) {
-      return (&other == &batch ||
-              (batch.sample_indexes.empty() && !other.sample_indexes.empty())) &&
-             defines_filter(other, name);
-    };
     if (name == "." || name == "PASS" || name.starts_with(kRenamedIdPrefix) ||
-        std::ranges::any_of(snapshot.batches, has_filter))
+        defines_filter(batch, name))
       continue;
+    // An unselected batch gives no calls, so it refuses the filters of the selected ones only at a
+    // row that depends on it.
+    const auto has_filter = [&](const ScanBatch& other) {
+      return !other.sample_indexes.empty() && defines_filter(other, name);
+    };
+    if (batch.sample_indexes.empty() && std::ranges::any_of(snapshot.batches, has_filter)) {
+      rules.undecided_filter_indexes = unlisted_indexes;
+      continue;
+    }
     return make_error(ErrorCode::kInvalidArgument,
                       "batch \"{}\" defines no FILTER \"{}\", but a withdrawal may have renamed it "
                       "to {}...; use the names of that batch's header, or query it separately",
@@ -117,10 +122,10 @@ Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(
       row_form == RowForm::kMerged && snapshot.batches.size() < 2 ? RowForm::kStored : row_form;
   plan->frequency_filter = options.frequency_filter;
   for (const ScanBatch& batch : snapshot.batches) {
+    BatchRules& rules = plan->batches.emplace_back(batch.manifest, batch.sample_indexes, options);
     if (options.filter_names)
-      FIDELIS_TRY(check_renamed_filters(snapshot, batch, *options.filter_names));
-    plan->batches.emplace_back(batch.manifest, batch.sample_indexes, options);
-    if (batch.withdrawn_sample_count > 0) mask_absent_fields(plan->batches.back());
+      FIDELIS_TRY(check_renamed_filters(snapshot, batch, *options.filter_names, rules));
+    if (batch.withdrawn_sample_count > 0) mask_absent_fields(rules);
     plan->sample_count += batch.sample_indexes.size();
   }
   if (!plan->batches.empty() &&

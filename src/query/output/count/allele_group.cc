@@ -6,6 +6,7 @@
 #include "matrix/matrix_rows.h"
 #include "matrix/reference_conflict.h"
 #include "matrix/repeated_sources.h"
+#include "matrix/undecided_filter.h"
 
 namespace fidelis {
 namespace {
@@ -89,6 +90,7 @@ Result<BlockAlleles> list_block_alleles(const MatrixPlan& plan, RowBlock block) 
   BlockAlleles alleles{std::make_shared<RowBlock>(std::move(block))};
   if (plan.row_form == RowForm::kSplit) {
     FIDELIS_TRY(check_block_references(plan, *alleles.block));
+    FIDELIS_TRY(check_undecided_filters(plan, *alleles.block));
     alleles.rows = split_alleles(plan, *alleles.block);
     return alleles;
   }
