@@ -18,6 +18,9 @@
 | H62: a scrub pass starts again after an election | Read: `Scrubber` keeps a pass's progress in memory | Still so. It needs elections that are more frequent than a pass is long, and broken links no longer cause those. Not run |
 | D72: `status` takes 30 s to name the recovery | Read | Bounded, and by design: a final error would end a `wait` during a recovery |
 | H103: a recovery forgets the accepted damage | A recovery after `admin accept-damage` | Fixed as D106 |
+| W117 with 4 reinstalled voters and 3 that are off | An ordinary recovery, and an admission beside a standby's membership | Both showed, and are fixed with W117 |
+| An ingest beside a batch that 3 new directories and another fault leave unreadable | A machine that is down, and lost chunk files | Open as D118 |
+| A pause in the history that loses a merge | A fork with a pause in the shorter history | Open as D107 |
 | `check-stop` beside a restripe | Read | It considers the widths of open ingests, and not that of a restripe. Not run |
 | S78 may leave a lower margin after machines return | Nothing | Untried |
 | Slow disks beside wrong parity; H106; H97; H40; H104; S59; H95; the size limits; paused racks during a scan or a backup; restripes beside withdrawals | Nothing | Untried here |

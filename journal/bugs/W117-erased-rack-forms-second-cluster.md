@@ -14,7 +14,9 @@ Status: fixed.
   recovering an empty catalog beside nodes without records needs one too, since a standby can supply the membership while the nodes with data are off.
   A cluster of an earlier release has no tokens, and so is protected without a step.
 - **Third fix.** A model found that one voter's token sufficed beside a standby's saved membership, and an installation of that host's files returns it. An admission or a recovery beside
-  empty nodes now needs a token on a quorum of the voters, and on each that answers.
+  empty nodes then needed a token on a quorum of the voters, and on each that answered.
+- **Fourth fix.** A model reinstalled 4 voters on empty disks, as the recovery's manual says, while the other 3 were off. An ordinary recovery admitted an empty catalog. So did a
+  coordinator by itself beside a standby's membership, once the 3 voters without a token had stopped. Both steps now need a token in the latest report of each initial voter.
 - **Options,** rejected without being built:
 
   | Option | Why not |
@@ -23,10 +25,12 @@ Status: fixed.
   | A command for the first start, or a token that `fidelis wait` presents | Every deployment would change, or depend on a client with a writable `site/` |
   | No tokens after a second `cluster configure` | It may precede the first start. A running coordinator instead consumes a token that an installation returns |
   | Deleting the file | That needs write access to the directory, which the documented installation without the package does not give |
+  | Requiring a fresh answer of all 7 | A voter that fails just after the bootstrap would block a first start. The bootstrap has collected all 7 reports anyway |
   | Accepting a read-only token | It would never be consumed |
 
 - **Cost.** The coordinator's unit can write to `/etc/fidelis`. A new cluster needs its standbys, and writable tokens, or else
   `recover-catalog --allow-incomplete`. Erased hosts become a new cluster only after their files are installed again. One field in the supervisors' report.
+  A coordinator that restarts before the first admission must hear from all 7 again, and an ordinary recovery no longer starts a new cluster without one of them.
 - **Limit.** Installing all 7 voters from `site/` on empty disks is a new deployment. Those files name the present standbys, so the first fix applies.
 
 **Regression tests.**
@@ -36,4 +40,6 @@ Status: fixed.
 - `tests/cluster/test_rack_records.py::test_new_cluster_starts_without_its_standbys_only_by_force`
 - `tests/cluster/test_first_start.py::test_erased_hosts_form_a_second_cluster_only_by_force`
 - `tests/cluster/test_first_start.py::test_empty_nodes_admit_no_catalog_beside_a_saved_membership`
+- `tests/cluster/test_first_start.py::test_four_reinstalled_voters_recover_no_empty_catalog`
+- `tests/cluster/test_first_start.py::test_four_reinstalled_voters_admit_no_empty_catalog`
 - `tests/cluster/test_first_start.py::test_erased_cluster_is_deployed_again_from_the_same_site`

@@ -211,25 +211,23 @@ std::vector<std::string> EtcdSupervisor::probe_awaited_standbys() {
 
 Status EtcdSupervisor::check_first_start_token() const {
   FIDELIS_TRY(fidelis::check_first_start_token(state_->config));
-  // An installation of one host's files returns its token.
-  const proto::Membership membership = state_->directory->get_membership();
-  int token_count = 0;
-  for (const Report& report : state_->probe_all_candidates()) {
-    const std::string& address = report.candidate().supervisor_address();
-    // A standby has no token, and may replace a voter before any node runs.
-    if (find_member(membership, address) == nullptr ||
-        std::ranges::count(state_->config.initial_voters, address) == 0) {
-      continue;
+  // An installation of one host's files returns its token, so no subset of the voters suffices.
+  state_->directory->probe_peers(true);
+  // The latest report counts, so that a voter may fail after the bootstrap.
+  const std::map<std::string, PeerState> peers = state_->directory->list_peers();
+  for (const std::string& address : state_->config.initial_voters) {
+    const auto peer = peers.find(address);
+    if (peer == peers.end() || !peer->second.report.has_candidate()) {
+      return make_error(ErrorCode::kUnavailable, "the initial voter at {} has not answered",
+                        address);
     }
+    const Report& report = peer->second.report;
     if (report.lacks_first_start_token()) {
       return make_error(ErrorCode::kNotFound, "the voter {} has no first-start token",
                         report.candidate().machine());
     }
-    ++token_count;
   }
-  if (token_count >= kQuorumCount) return {};
-  return make_error(ErrorCode::kUnavailable, "only token_count={} voters show a first-start token",
-                    token_count);
+  return {};
 }
 
 Status EtcdSupervisor::start_epoch(uint32_t epoch_number,

@@ -2,9 +2,11 @@
 
 import collections
 import json
+import shutil
 
 import pytest
 
+from harness import wait_until
 from harness.backups import (
     ingest_samples,
     ingest_small_batch,
@@ -159,3 +161,19 @@ def test_restore_names_a_stored_batch_with_lost_chunks(cluster, directory):
     delete_chunks(cluster, keeps_replicas=False)
     error_text = run_failing(cluster, "backup", "restore", directory / "backup", "--yes")
     assert 'lost 2 chunks of batch "a"' in error_text and "--damaged-only" in error_text
+
+
+@pytest.mark.xfail(reason="D118", raises=AssertionError, strict=True)
+def test_three_new_directories_and_another_loss_refuse_an_ingest(cluster, directory):
+    cluster.run_command("admin", "pause-maintenance")
+    ingest_small_batch(cluster, directory, "a", ["a0"])
+    cluster.stop_cluster()
+    slots = sorted(list_chunks(cluster), key=lambda chunk: (chunk.stripe, chunk.slot_index))[:4]
+    slots[0].path.unlink()
+    for chunk in slots[1:]:
+        shutil.rmtree(cluster.get_machine_directory(chunk.machine) / "chunks")
+    cluster.start_cluster()
+    wait_until(lambda: list_damage(cluster))
+    path = write_small_vcf(directory / "b.vcf", ["b0"], contig="chr3")
+    result = cluster.run_command("ingest", "--batch=b", path, check=False)
+    assert "run on other data directories" in result.stderr

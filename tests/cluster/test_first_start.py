@@ -8,6 +8,7 @@ import pytest
 from harness import wait_until
 from harness.catalog_faults import restart_without_etcd_data, wait_for_refused_recovery
 from harness.host_deployment import Deployment
+from harness.small_vcf import write_small_vcf
 
 
 def erase_hosts(deployment, hosts):
@@ -61,6 +62,41 @@ def test_empty_nodes_admit_no_catalog_beside_a_saved_membership(deployment, dire
     deployment.start_hosts(voters)
     log_path = directory / "logs" / f"{voters[0]}.coordinator.log"
     wait_until(lambda: "has no first-start token); start the hosts" in log_path.read_text())
+    wait_for_refused_recovery(deployment, "this is no first start")
+
+
+def test_four_reinstalled_voters_recover_no_empty_catalog(deployment, directory):
+    """Regression test for W117. They are a quorum with tokens, and the other 3 have the data."""
+    hosts = deployment.make_host_names(1, 7)
+    deployment.deploy_hosts(hosts)
+    deployment.run_command("ingest", "--batch=a", write_small_vcf(directory / "a.vcf", ["A"]))
+    deployment.run_command("wait")
+    deployment.stop_hosts(hosts[4:], signal_number=signal.SIGKILL)
+    erase_hosts(deployment, hosts[:4])
+    deployment.install_files(hosts[:4])
+
+    deployment.start_hosts(hosts[:4])
+    wait_for_refused_recovery(deployment, "this is no first start")
+    deployment.start_hosts(hosts[4:])
+    deployment.run_command("admin", "recover-catalog", "--timeout=120")
+    assert deployment.run_command("samples").stdout == "A\n"
+
+
+def test_four_reinstalled_voters_admit_no_empty_catalog(deployment, directory):
+    """Regression test for W117. A standby names the voters, and the 3 without a token then stop."""
+    hosts = deployment.make_host_names(1, 8)
+    voters, standbys = hosts[:7], hosts[7:]
+    deployment.deploy_hosts(hosts)
+    wait_until((directory / "state" / standbys[0] / "etcd_membership.pb").exists)
+    wait_for_consumed_tokens(deployment, voters)
+    deployment.stop_hosts(standbys, "node")
+    erase_hosts(deployment, voters)
+    deployment.install_files(voters[:4])
+
+    deployment.start_hosts(voters)
+    log_path = directory / "logs" / f"{voters[0]}.coordinator.log"
+    wait_until(lambda: "has no first-start token); start the hosts" in log_path.read_text())
+    deployment.stop_hosts(voters[4:], "coordinator", signal_number=signal.SIGKILL)
     wait_for_refused_recovery(deployment, "this is no first start")
 
 

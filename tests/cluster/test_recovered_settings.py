@@ -3,8 +3,11 @@
 import shutil
 import subprocess
 
+import pytest
+
 from harness import wait_until
-from harness.catalog_faults import delete_etcd_data, lose_and_recover_catalog
+from harness.catalog_faults import delete_etcd_data, fork_history, lose_and_recover_catalog
+from harness.rpc import parse_fields
 from harness.small_vcf import write_small_vcf
 
 
@@ -67,3 +70,26 @@ def test_recovery_keeps_the_end_of_a_pause(cluster, tmp_path):
     delete_etcd_data(cluster)
     assert "paused" not in lose_and_recover_catalog(cluster)
     assert not cluster.get_status()["is_paused"]
+
+
+@pytest.mark.xfail(reason="D107", raises=AssertionError, strict=True)
+def test_merge_keeps_the_pause_of_the_shorter_history(cluster):
+    def read_watermark_sequence():
+        paths = cluster.directory.glob("machines/*/chunks/*/records/watermark.record")
+        # A record ends with a 4-byte checksum.
+        return max((sum(parse_fields(path.read_bytes()[:-4])[1]) for path in paths), default=0)
+
+    def write_other_history():
+        cluster.run_command("freeze", "create", "other")
+        cluster.run_command("admin", "pause-maintenance")
+
+    def write_kept_history():
+        other_sequence = read_watermark_sequence()
+        for index in range(2):
+            cluster.run_command("freeze", "create", f"kept{index}")
+        wait_until(lambda: read_watermark_sequence() > other_sequence, timeout=120)
+
+    cluster.run_command("freeze", "create", "common")
+    fork_history(cluster, write_other_history, write_kept_history, pauses_maintenance=False)
+    cluster.run_command("admin", "recover-catalog", "--timeout=120")
+    assert cluster.get_status()["is_paused"]

@@ -69,11 +69,12 @@ def restore_etcd_data(cluster, backup_directory):
         path.rename(cluster.get_machine_directory(path.name) / "etcd")
 
 
-def fork_history(cluster, write_other_history, write_kept_history):
+def fork_history(cluster, write_other_history, write_kept_history, pauses_maintenance=True):
     """Forks the catalog of 7 machines as test_catalog_epochs.py does, and waits until it stops."""
     machines = cluster.get_machine_names()
     old_disk_directory = cluster.directory / "old"
-    cluster.run_command("admin", "pause-maintenance")
+    if pauses_maintenance:
+        cluster.run_command("admin", "pause-maintenance")
     cluster.kill_machines(machines[3:4])
     shutil.copytree(cluster.get_machine_directory(machines[3]), old_disk_directory)
     cluster.start_cluster()
