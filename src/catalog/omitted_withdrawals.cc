@@ -30,6 +30,14 @@ using Events = std::span<const proto::CatalogEvent>;
 /// By the hash of a name: no batch up to that commit sequence has it as a sample.
 using ClearedSequences = std::unordered_map<uint64_t, uint64_t>;
 
+/// The absent batch that has a withdrawn name again, or the lost record that may be its commit.
+struct NameReuse {
+  std::string batch_name;
+  uint64_t lost_sequence = 0;
+};
+/// By the hash of the name.
+using NameReuses = std::unordered_map<uint64_t, NameReuse>;
+
 /// A withdrawal covers the batches up to its own, and a repeated one all that precede it.
 bool clears_names(const proto::CatalogEvent& event, const proto::BatchRecord& record) {
   return record.repeats_withdrawal() || publishes_manifest(event, record);
@@ -110,16 +118,22 @@ Status check_omitted_decisions(EventLog& event_log, const CatalogSnapshot& snaps
   return {};
 }
 
-Status check_reused_names(const proto::WithdrawRequest& request,
-                          const std::unordered_map<uint64_t, std::string>& batch_names_by_hash) {
+Status check_reused_names(const proto::WithdrawRequest& request, const NameReuses& reuses) {
   for (const std::string& name : request.sample_names()) {
-    const auto batch_name = batch_names_by_hash.find(hash_sample_name(name));
-    if (batch_name == batch_names_by_hash.end()) continue;
+    const auto reuse = reuses.find(hash_sample_name(name));
+    if (reuse == reuses.end()) continue;
+    if (reuse->second.lost_sequence != 0) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "sample \"{}\" was withdrawn, but the later record of sequence={} is lost, "
+                        "and may be a batch that has the name too; pass --allow-reused-names to "
+                        "withdraw that one, or remove the name from the list",
+                        name, reuse->second.lost_sequence);
+    }
     return make_error(
         ErrorCode::kFailedPrecondition,
         "sample \"{}\" was withdrawn, and batch \"{}\", which a recovery or a restore "
         "may return, has the name too; pass --allow-reused-names to withdraw that one",
-        name, batch_name->second);
+        name, reuse->second.batch_name);
   }
   return {};
 }
@@ -129,54 +143,63 @@ Status check_reused_names(const proto::WithdrawRequest& request,
 Status check_pending_restores(const CatalogSnapshot& snapshot, Events events,
                               const proto::WithdrawRequest& request,
                               const ClearedSequences& sequences) {
-  std::unordered_map<uint64_t, std::string> batch_names_by_hash;
+  NameReuses reuses;
   for (const proto::CatalogEvent& event : events) {
     for (const proto::BatchRecord& record : list_batch_writes(event)) {
       if (is_pending_restore(snapshot, record)) {
         for (const uint64_t hash : record.reused_name_hashes()) {
-          if (sequences.contains(hash)) batch_names_by_hash[hash] = record.batch_name();
+          if (sequences.contains(hash)) reuses[hash].batch_name = record.batch_name();
         }
       }
       const Batch* batch = snapshot.find_batch(record.attempt_id());
-      if (batch_names_by_hash.empty() || batch == nullptr || !clears_names(event, record) ||
+      if (reuses.empty() || batch == nullptr || !clears_names(event, record) ||
           snapshot.find_value(make_origin_key(record.attempt_id())) != nullptr) {
         continue;
       }
-      for (const uint64_t hash : hash_withdrawn_names(*batch)) batch_names_by_hash.erase(hash);
+      for (const uint64_t hash : hash_withdrawn_names(*batch)) reuses.erase(hash);
     }
   }
-  return check_reused_names(request, batch_names_by_hash);
+  return check_reused_names(request, reuses);
 }
 
 /// The record of `lost_sequence` may have the commit of a batch with any name.
-Status check_lost_record(uint64_t lost_sequence, const proto::WithdrawRequest& request,
-                         const ClearedSequences& sequences) {
-  for (const std::string& name : request.sample_names()) {
-    const auto cleared = sequences.find(hash_sample_name(name));
-    if (cleared == sequences.end() || cleared->second >= lost_sequence) continue;
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "sample \"{}\" was withdrawn, but the later record of sequence={} is lost, "
-                      "and may be a batch that has the name too; pass --allow-reused-names to "
-                      "withdraw that one, or remove the name from the list",
-                      name, lost_sequence);
+void add_lost_record(uint64_t lost_sequence, const ClearedSequences& sequences,
+                     NameReuses& reuses) {
+  for (const auto& [hash, sequence] : sequences) {
+    if (sequence < lost_sequence) reuses.try_emplace(hash, "", lost_sequence);
   }
-  return {};
 }
 
-Status check_absent_samples(const proto::BatchRecord& absent, std::span<const uint64_t> name_hashes,
-                            const proto::WithdrawRequest& request,
-                            const ClearedSequences& sequences) {
+void add_absent_samples(const proto::BatchRecord& absent, const proto::ErasedContent& manifest,
+                        const ClearedSequences& sequences, NameReuses& reuses) {
   const std::unordered_set withdrawn_indexes(absent.withdrawn_sample_indexes().begin(),
                                              absent.withdrawn_sample_indexes().end());
-  std::unordered_map<uint64_t, std::string> batch_names_by_hash;
-  for (uint32_t index = 0; index < name_hashes.size(); ++index) {
-    const auto cleared = sequences.find(name_hashes[index]);
+  for (int index = 0; index < manifest.name_hashes_size(); ++index) {
+    const auto cleared = sequences.find(manifest.name_hashes(index));
     if (cleared != sequences.end() && cleared->second < absent.commit_sequence() &&
         !withdrawn_indexes.contains(index)) {
-      batch_names_by_hash[cleared->first] = absent.batch_name();
+      reuses.try_emplace(cleared->first, absent.batch_name(), 0);
     }
   }
-  return batch_names_by_hash.empty() ? Status() : check_reused_names(request, batch_names_by_hash);
+}
+
+/// `sequences` is not empty.
+Result<NameReuses> find_name_reuses(EventLog& event_log, const CatalogSnapshot& snapshot,
+                                    Events events, const ClearedSequences& sequences) {
+  const uint64_t least_sequence = std::ranges::min(sequences | std::views::values);
+  NameReuses reuses;
+  std::optional<RecordReplicas> replicas;
+  for (const auto& [attempt_id, absent] : list_absent_batches(snapshot, events)) {
+    if (absent.commit_sequence() <= least_sequence) continue;
+    if (!replicas) replicas.emplace(event_log.list_replicas());
+    const proto::ErasedContent manifest =
+        FIDELIS_TRY(summarize_commit(FIDELIS_TRY(read_commit(*replicas, events, absent))));
+    manifest.name_hashes().empty() ? add_lost_record(absent.commit_sequence(), sequences, reuses)
+                                   : add_absent_samples(absent, manifest, sequences, reuses);
+  }
+  for (const uint64_t lost_sequence : list_lost_sequences(events))
+    add_lost_record(lost_sequence, sequences, reuses);
+  return reuses;
 }
 
 /// A recovery applies the page to every earlier batch, so none of `current` may have its names.
@@ -233,6 +256,34 @@ Result<proto::ErasedContent> read_manifest_summary(EventLog& event_log,
   return summarize_commit(FIDELIS_TRY(read_commit(replicas, list_events(snapshot), absent)));
 }
 
+Result<std::unordered_set<uint64_t>> find_reused_hashes(
+    EventLog& event_log, const CatalogSnapshot& snapshot,
+    const std::unordered_set<uint64_t>& hashes) {
+  std::unordered_set<uint64_t> reused_hashes;
+  if (hashes.empty()) return reused_hashes;
+  ClearedSequences sequences;
+  for (const uint64_t hash : hashes) sequences[hash] = 0;
+  const std::vector<proto::CatalogEvent> events = list_events(snapshot);
+  raise_cleared_sequences(snapshot, events, sequences);
+  const NameReuses reuses = FIDELIS_TRY(find_name_reuses(event_log, snapshot, events, sequences));
+  for (const auto& [hash, reuse] : reuses) reused_hashes.insert(hash);
+  return reused_hashes;
+}
+
+int64_t find_last_absent_commit_time(const CatalogSnapshot& snapshot) {
+  if (!list_lost_sequences(list_events(snapshot)).empty()) return INT64_MAX;
+  int64_t unix_seconds = -1;
+  for (const proto::BatchRecord& omitted : list_omitted_batches(snapshot)) {
+    if (!find_batch_by_origin(snapshot, get_batch_origin(snapshot, {.record = omitted}).batch_id()))
+      unix_seconds = std::max(unix_seconds, omitted.commit_unix_seconds());
+  }
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    if (batch->record.state() == proto::BATCH_STATE_WITHDRAWN)
+      unix_seconds = std::max(unix_seconds, batch->record.commit_unix_seconds());
+  }
+  return unix_seconds;
+}
+
 Status withdraw_omitted_samples(Catalog& catalog, EventLog& event_log,
                                 const CatalogSnapshot& snapshot,
                                 const proto::WithdrawRequest& request,
@@ -246,27 +297,17 @@ Status withdraw_omitted_samples(Catalog& catalog, EventLog& event_log,
   if (request.decides_info_keys())
     FIDELIS_TRY(check_omitted_decisions(event_log, snapshot, events, request, sequences));
   raise_cleared_sequences(snapshot, events, sequences);
-  const uint64_t least_sequence = std::ranges::min(sequences | std::views::values);
-  uint64_t absent_sequence = 0;
-  std::optional<RecordReplicas> replicas;
-  for (const auto& [attempt_id, absent] : list_absent_batches(snapshot, events)) {
-    absent_sequence = std::max(absent_sequence, absent.commit_sequence());
-    if (request.allows_reused_names() || absent.commit_sequence() <= least_sequence) continue;
-    if (!replicas) replicas.emplace(event_log.list_replicas());
-    const proto::ErasedContent manifest =
-        FIDELIS_TRY(summarize_commit(FIDELIS_TRY(read_commit(*replicas, events, absent))));
-    const std::span hashes(manifest.name_hashes().data(), manifest.name_hashes_size());
-    FIDELIS_TRY(hashes.empty() ? check_lost_record(absent.commit_sequence(), request, sequences)
-                               : check_absent_samples(absent, hashes, request, sequences));
-  }
-  for (const uint64_t lost_sequence : list_lost_sequences(events)) {
-    if (!request.allows_reused_names())
-      FIDELIS_TRY(check_lost_record(lost_sequence, request, sequences));
-    absent_sequence = std::max(absent_sequence, lost_sequence + 1);
-  }
-  if (!request.allows_reused_names())
+  if (!request.allows_reused_names()) {
+    FIDELIS_TRY(check_reused_names(
+        request, FIDELIS_TRY(find_name_reuses(event_log, snapshot, events, sequences))));
     return check_pending_restores(snapshot, events, request, sequences);
+  }
   if (request.is_dry_run()) return {};
+  uint64_t absent_sequence = 0;
+  for (const auto& [attempt_id, absent] : list_absent_batches(snapshot, events))
+    absent_sequence = std::max(absent_sequence, absent.commit_sequence());
+  for (const uint64_t lost_sequence : list_lost_sequences(events))
+    absent_sequence = std::max(absent_sequence, lost_sequence + 1);
   // Nothing names the samples of a lost commit, or of the batches that a restore has not added.
   for (const proto::CatalogEvent& event : events) {
     const bool is_restore = std::ranges::any_of(list_batch_writes(event), [&](const auto& record) {

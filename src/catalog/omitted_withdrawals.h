@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <unordered_set>
 
 #include "catalog/event_log.h"
 #include "proto/coordinator.pb.h"
@@ -19,6 +20,16 @@ bool is_pending_restore(const CatalogSnapshot& snapshot, const proto::BatchRecor
 Result<proto::ErasedContent> read_manifest_summary(EventLog& event_log,
                                                    const CatalogSnapshot& snapshot,
                                                    const proto::BatchRecord& absent);
+
+/// Returns those of `hashes`, which are of withdrawn names, that a later withdrawn or omitted batch
+/// has or may have as a sample. Errors: those of RecordReplicas::read_event().
+Result<std::unordered_set<uint64_t>> find_reused_hashes(EventLog& event_log,
+                                                        const CatalogSnapshot& snapshot,
+                                                        const std::unordered_set<uint64_t>& hashes);
+
+/// Returns the latest `commit_unix_seconds` of the withdrawn and omitted batches, -1 without any,
+/// and INT64_MAX if a record is lost.
+int64_t find_last_absent_commit_time(const CatalogSnapshot& snapshot);
 
 /// Withdraws the names of `request` at `response.former_name_indexes` from the absent batches.
 /// Errors: kFailedPrecondition if one of those has such a name, and `request` does not allow reused

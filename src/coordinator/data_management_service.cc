@@ -185,23 +185,50 @@ std::unordered_set<uint64_t> list_names_of_absent_batches(const CatalogSnapshot&
   return hashes;
 }
 
+/// Returns the committed batches in the order of their ingests, which a restore may have changed.
+std::vector<const Batch*> list_batches_by_ingest(const CatalogSnapshot& snapshot) {
+  std::vector<const Batch*> batches = snapshot.list_committed_batches();
+  for (auto batch = batches.begin(); batch != batches.end(); ++batch) {
+    const proto::BatchOrigin origin = get_batch_origin(snapshot, **batch);
+    if (origin.batch_id() == (*batch)->record.attempt_id()) continue;
+    const int64_t unix_seconds = (*batch)->record.commit_unix_seconds();
+    const auto successor = std::find_if(batches.begin(), batch, [&](const Batch* other) {
+      if (other->record.commit_unix_seconds() != unix_seconds)
+        return other->record.commit_unix_seconds() > unix_seconds;
+      return std::ranges::count(origin.later_batch_ids(),
+                                get_batch_origin(snapshot, *other).batch_id()) != 0;
+    });
+    std::rotate(successor, batch, batch + 1);
+  }
+  return batches;
+}
+
 /// Adds each committed batch from which a name of `hashes` was withdrawn. With reused names, only
 /// the latest one, so that repeating such a withdrawal erases no key of an earlier batch.
 /// Errors: kFailedPrecondition if the decision would change that one, but may mean an absent batch.
-Status add_former_batches(const CatalogSnapshot& snapshot, const proto::WithdrawRequest& request,
+Status add_former_batches(EventLog& event_log, const CatalogSnapshot& snapshot,
+                          const proto::WithdrawRequest& request,
                           std::unordered_set<uint64_t> hashes, SamplesByAttempt& samples) {
   if (hashes.empty()) return {};
   std::unordered_set<uint64_t> ambiguous_hashes;
-  if (request.allows_reused_names() && request.decides_info_keys())
+  int64_t absent_unix_seconds = -1;
+  if (request.allows_reused_names() && request.decides_info_keys()) {
     ambiguous_hashes = list_names_of_absent_batches(snapshot);
+    ambiguous_hashes.merge(FIDELIS_TRY(find_reused_hashes(event_log, snapshot, hashes)));
+    absent_unix_seconds = find_last_absent_commit_time(snapshot);
+  }
   const std::vector kept_keys(request.kept_info_keys().begin(), request.kept_info_keys().end());
-  const std::vector<const Batch*> batches = snapshot.list_committed_batches();
+  const std::vector<const Batch*> batches = list_batches_by_ingest(snapshot);
   for (const Batch* batch : batches | std::views::reverse) {
+    // A restore assigns other sequences, and imports a withdrawn batch without its samples' names.
+    const bool may_precede_absent_batch =
+        batch->record.commit_unix_seconds() <= absent_unix_seconds &&
+        get_batch_origin(snapshot, *batch).batch_id() != batch->record.attempt_id();
     bool has_ambiguous_name = false;
     for (const uint64_t hash : hash_withdrawn_names(*batch)) {
       if (!hashes.contains(hash)) continue;
       if (request.allows_reused_names()) hashes.erase(hash);
-      if (ambiguous_hashes.contains(hash)) {
+      if (may_precede_absent_batch || ambiguous_hashes.contains(hash)) {
         has_ambiguous_name = true;
       } else {
         samples.try_emplace(batch->record.attempt_id());
@@ -215,15 +242,16 @@ Status add_former_batches(const CatalogSnapshot& snapshot, const proto::Withdraw
     }
     return make_error(ErrorCode::kFailedPrecondition,
                       "--keep-info would change the INFO keys of batch \"{}\", but a listed name "
-                      "also belongs to a batch that is withdrawn or absent; omit --keep-info, or "
-                      "omit --allow-reused-names to apply it to this batch",
+                      "may also belong to a batch that is withdrawn or absent; omit --keep-info. "
+                      "Without samples it applies to every batch with a pending decision, and "
+                      "without --allow-reused-names to every batch that had a listed name",
                       record.batch_name());
   }
   return {};
 }
 
 /// A batch without sample indexes is affected only by the request's decision on INFO keys.
-Result<SamplesByAttempt> locate_withdrawal(const CatalogSnapshot& snapshot,
+Result<SamplesByAttempt> locate_withdrawal(EventLog& event_log, const CatalogSnapshot& snapshot,
                                            const MatrixIndex& index,
                                            const proto::WithdrawRequest& request,
                                            proto::WithdrawResponse& response) {
@@ -251,7 +279,7 @@ Result<SamplesByAttempt> locate_withdrawal(const CatalogSnapshot& snapshot,
       return index.describe_missing_sample(name);
     }
   }
-  FIDELIS_TRY(add_former_batches(snapshot, request, std::move(former_hashes), samples));
+  FIDELIS_TRY(add_former_batches(event_log, snapshot, request, std::move(former_hashes), samples));
   if (!request.sample_names().empty()) return samples;
   for (const Batch* batch : snapshot.list_committed_batches()) {
     if (!list_undecided_info_keys(*batch->manifest, batch->record).empty()) {
@@ -399,7 +427,7 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_samples(
   proto::WithdrawResponse response;
   response.set_sequence(snapshot->get_last_sequence());
   const SamplesByAttempt samples =
-      FIDELIS_TRY(locate_withdrawal(*snapshot, *index, request, response));
+      FIDELIS_TRY(locate_withdrawal(context_.event_log, *snapshot, *index, request, response));
   FIDELIS_TRY(
       withdraw_omitted_samples(context_.catalog, context_.event_log, *snapshot, request, response));
   // An event per batch keeps each within etcd's limits.

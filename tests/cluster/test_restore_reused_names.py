@@ -4,7 +4,11 @@ import pytest
 
 from harness.backups import ingest_samples, ingest_small_batch, list_samples, run_failing
 from harness.chunk_files import list_chunk_files
-from harness.forced_recoveries import recover_with_files, recover_without_files
+from harness.forced_recoveries import (
+    list_last_event_records,
+    recover_with_files,
+    recover_without_files,
+)
 
 
 @pytest.fixture
@@ -122,3 +126,62 @@ def test_repeated_decision_erases_no_key_of_an_earlier_batch(cluster, directory)
     cluster.run_command("withdraw", "--yes", "--batch", "b")
     assert 'INFO keys of batch "a"' in run_failing(cluster, *withdrawal)
     assert "MQ=" in cluster.run_command("view", "-H").stdout
+
+
+REUSING_DECISION = ("withdraw", "--yes", "--allow-reused-names", "S")
+
+
+def ingest_reused_name(cluster, directory):
+    """S is withdrawn from batch "a", which keeps MQ, and is a sample of "b". Returns the chunk
+    files of "b"."""
+    ingest_samples(cluster, directory, "a", samples=["A", "S"])
+    cluster.run_command("withdraw", "--yes", "--keep-info=MQ", "S")
+    cluster.wait_for_chunks()
+    former_paths = set(list_chunk_files(cluster))
+    ingest_samples(cluster, directory, "b", "--allow-reused-names", samples=["B", "S"])
+    cluster.wait_for_chunks()
+    return set(list_chunk_files(cluster)) - former_paths
+
+
+def has_kept_key(cluster, batch_name):
+    return "MQ=" in cluster.run_command("view", "-H", f"--batch={batch_name}").stdout
+
+
+@pytest.mark.parametrize("case", ["withdrawn", "restored", "omitted", "lost"])
+def test_decision_for_an_absent_sample_erases_no_key_of_an_earlier_batch(
+    cluster, start_cluster, directory, backup, case
+):
+    """Regression test for L96. S is still a sample of "b" when that batch leaves."""
+    chunk_paths = ingest_reused_name(cluster, directory)
+    if case in ("withdrawn", "restored"):
+        cluster.run_command("withdraw", "--yes", "--batch=b")
+    else:
+        record_paths = list_last_event_records(cluster)
+        cluster.run_command("freeze", "create", "later")
+        recover_without_files(cluster, chunk_paths if case == "omitted" else record_paths)
+    if case == "restored":
+        create_backup(cluster, backup)
+        cluster = start_cluster()
+        cluster.run_command("backup", "restore", backup, "--yes")
+    assert 'INFO keys of batch "a"' in run_failing(cluster, *REUSING_DECISION, "--keep-info=none")
+    cluster.run_command(*REUSING_DECISION)
+    assert has_kept_key(cluster, "a")
+    cluster.run_command("withdraw", "--yes", "--keep-info=none", "S")
+    assert not has_kept_key(cluster, "a")
+
+
+def test_decision_applies_to_the_batch_that_was_ingested_last(
+    cluster, start_cluster, directory, backup
+):
+    """Regression test for L96. The restore reverses the order of the two batches."""
+    ingest_reused_name(cluster, directory)
+    cluster.run_command(*REUSING_DECISION, "--keep-info=MQ")
+    create_backup(cluster, backup)
+    target = start_cluster()
+    target.run_command("backup", "restore", backup, "--yes", "--batch=b")
+    target.run_command("backup", "restore", backup, "--yes")
+    ingest_samples(cluster, directory, "unrelated", samples=["U"])
+    cluster.run_command("withdraw", "--yes", "--batch=unrelated")
+    for store in (cluster, target):
+        store.run_command(*REUSING_DECISION, "--keep-info=none")
+        assert [has_kept_key(store, name) for name in "ab"] == [True, False]
