@@ -6,8 +6,11 @@ Status: fixed.
 - **Symptom.** S and U were withdrawn from a batch, and a later batch reused both names. A recovery that had lost the record of U's withdrawal withdrew the later S, and the next backup erased its copy.
 - **Cause.** Without that record both batches have U, so the earlier one is removed and merged again, like one that a recovery had left out. Its withdrawal of S then counted as one that the later batch's catalog had never seen.
 - **Fix.** Its withdrawals count as known, unless a recovery has left the batch out, or one of release 0.1.0 may have.
+- **Review.** A model found the same loss with two lost records, when both batches were superseded. The earlier one was merged again first, and so followed the later one, whose ingest
+  then seemed not to have known its withdrawal. The withdrawals in the events before a commit now count as known too.
 - **Cost.** None.
 
 **Regression tests.**
 
 - `tests/cluster/test_restored_identities.py::test_lost_withdrawal_erases_no_reused_name`
+- `tests/cluster/test_restored_identities.py::test_two_lost_withdrawals_erase_no_reused_name`

@@ -91,6 +91,21 @@ int get_count(const WithdrawalCounts& counts, uint64_t hash) {
   return found == counts.end() ? 0 : found->second;
 }
 
+/// Raises `counts` by the withdrawals that precede `commit_sequence`, whose batches a recovery may
+/// have left out or moved to the end. No count rises above that of `merged`, so none is forwarded.
+void add_preceding_withdrawals(uint64_t commit_sequence, const MergedHistory& merged,
+                               WithdrawalCounts& counts) {
+  EventValues values;
+  for (const proto::CatalogEvent& event : merged.events) {
+    if (event.sequence() >= commit_sequence) break;
+    replay_event(event, values);
+  }
+  for (const auto& [hash, count] : count_withdrawn_names(values, merged)) {
+    const int known_count = std::min(count, get_count(merged.withdrawal_counts, hash));
+    if (known_count > get_count(counts, hash)) counts[hash] = known_count;
+  }
+}
+
 /// Merges the writes of one event.
 class ChangeMerger {
  public:
@@ -470,6 +485,7 @@ EventValues merge_value(const std::string& key, const std::string& value, Change
     EventValues kept_values = merged.values;
     if (origin.was_batch_known) kept_values[key] = value;
     merged.withdrawal_counts = count_withdrawn_names(kept_values, merged);
+    add_preceding_withdrawals(commit_sequence, merged, origin.withdrawal_counts);
   }
   ChangeMerger merger(origin, merged);
   merger.merge_write(key, value);

@@ -234,3 +234,26 @@ def test_lost_withdrawal_erases_no_reused_name(cluster, lost_withdrawal):
     assert list_samples(cluster) == ["L", "S", "U"]
     recover_with_files(cluster, contents)
     assert list_samples(cluster, "--batch=d") == ["L", "S", "U"]
+
+
+@pytest.mark.parametrize("is_conflict_withdrawn", [True, False])
+def test_two_lost_withdrawals_erase_no_reused_name(cluster, tmp_path, is_conflict_withdrawn):
+    """Regression test for L97. Without the lost records, "c" supersedes both earlier batches, which
+    the recovery merges again or leaves out."""
+    backup = tmp_path / "backup"
+    ingest_samples(cluster, "a", ["A", "S", "U"])
+    cluster.run_command("withdraw", "--yes", "S")
+    ingest_samples(cluster, "b", ["B", "S", "V"], "--allow-reused-names")
+    cluster.run_command("backup", "create", backup)
+    paths = []
+    for name in "UV":
+        cluster.run_command("withdraw", "--yes", name)
+        paths += list_last_event_records(cluster)
+    ingest_samples(cluster, "c", ["C", "U", "V"], "--allow-reused-names")
+    if is_conflict_withdrawn:
+        cluster.run_command("withdraw", "--yes", "--allow-reused-names", "U", "V")
+    recover_without_files(cluster, paths)
+    if not is_conflict_withdrawn:
+        cluster.run_command("withdraw", "--yes", "--allow-reused-names", "U", "V")
+        cluster.run_command("backup", "restore", backup, "--yes")
+    assert list_samples(cluster, "--batch=b") == ["B", "S"]
