@@ -28,6 +28,9 @@ Status: fixed.
   that only it has, and the coordinator lists them in the freezes that a restore would return them to, by the same function. The next run repairs an earlier snapshot, while that cluster has the freeze.
   - A run also replaced the snapshot's disk IDs, so afterwards a batch of an earlier deployment counted as one of this. Each batch that the catalog lacks now keeps its `sequence_origin`.
   - Where that is unknown, the freeze lists the batch as undecided, and `--backup-origin` decides at the restore. The cost is three new fields.
+- **Fifth fix.** A model restored a backup to a new deployment, created a freeze, and lost the record of a restored batch's commit before the next backup. No backup had that commit's digest, so the batch
+  counted as one of an earlier deployment, and left the freeze. A freeze now lists its restored batches and their positions, at about 14 bytes each. After the upgrade, one event per earlier freeze adds that list.
+  Where the record was lost before the upgrade, the catalog and the backup equal those of a batch that this cluster never had, so no rule is right for both.
 
 **Regression tests.**
 
@@ -37,3 +40,5 @@ Status: fixed.
 - `tests/cluster/test_restored_identities.py::test_restore_refuses_to_guess_the_deployment`
 - `tests/cluster/test_restored_identities.py::test_backup_lists_an_omitted_batch_in_a_new_freeze`
 - `tests/cluster/test_restored_identities.py::test_backup_does_not_guess_the_members_of_a_freeze`
+- `tests/cluster/test_restored_identities.py::test_batch_whose_restore_is_lost_rejoins_its_freezes`
+- `tests/cluster/test_stored_restoration.py::test_stored_freeze_lists_its_restored_batches_after_the_upgrade`

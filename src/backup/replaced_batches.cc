@@ -94,7 +94,13 @@ Status mark_batches_replaced_in_cluster(Session& session, const BackupDirectory&
               ? batch.sequence_origin() == proto::SEQUENCE_ORIGIN_SAME_HISTORY &&
                     batch.record().commit_sequence() > record.commit_sequence()
               : batch.record().commit_unix_seconds() > record.commit_unix_seconds();
-      if (!is_omitted(batch) || is_later || !batch.deleted_replacement_name().empty()) continue;
+      // No batch of the backup was lost up to the snapshot's time, unless an earlier release has
+      // missed it. A restored batch keeps the time of its ingest, so `is_later` misses that one.
+      const bool has_outlived = batch.omission_run_number() != 0 &&
+                                record.commit_unix_seconds() < snapshot.unix_seconds();
+      if (!is_omitted(batch) || is_later || has_outlived ||
+          !batch.deleted_replacement_name().empty())
+        continue;
       if (!names) {
         proto::ExportManifestRequest request;
         request.set_attempt_id(record.attempt_id());
@@ -104,11 +110,8 @@ Status mark_batches_replaced_in_cluster(Session& session, const BackupDirectory&
         names = FIDELIS_TRY(std::move(response));
       }
       if (names->name_hashes().empty()) {
-        // It may have had any sample. No batch of the backup was lost up to the snapshot's time,
-        // unless an earlier release has missed it.
-        if (record.commit_unix_seconds() >= snapshot.unix_seconds() ||
-            batch.omission_run_number() == 0)
-          batch.set_deleted_replacement_name(record.batch_name());
+        // It may have had any sample.
+        batch.set_deleted_replacement_name(record.batch_name());
         continue;
       }
       // No restore serves a batch with an unreadable manifest.

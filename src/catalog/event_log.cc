@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/random.h"
+#include "catalog/batch_origins.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/event_history.h"
 #include "catalog/part_set.h"
@@ -56,6 +57,15 @@ Transaction find_missing_event(const CatalogSnapshot& snapshot) {
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
     Transaction transaction = find_missing_origins(snapshot, *batch);
     if (!transaction.puts.empty()) return transaction;
+  }
+  if (snapshot.list_values(kBatchOriginPrefix).empty()) return {};
+  // The freezes of earlier versions do not list their restored batches.
+  for (const KeyValue* entry : snapshot.list_values(kFreezePrefix)) {
+    auto freeze = snapshot.parse_value<proto::FreezeRecord>(entry->key);
+    if (!freeze.restored_batches().empty()) continue;
+    record_restored_batches(snapshot, freeze);
+    if (!freeze.restored_batches().empty())
+      return Transaction().put_value(entry->key, freeze.SerializeAsString());
   }
   return {};
 }

@@ -37,6 +37,21 @@ std::vector<proto::FreezeRecord> list_former_freezes(const CatalogSnapshot& snap
   return freezes;
 }
 
+/// Returns the position and the freezes of a restored batch, if any freeze lists `batch_id`.
+std::optional<FormerBatch> find_restored_member(const CatalogSnapshot& snapshot,
+                                                uint64_t batch_id) {
+  FormerBatch batch;
+  for (const KeyValue* entry : snapshot.list_values(kFreezePrefix)) {
+    const auto freeze = snapshot.parse_value<proto::FreezeRecord>(entry->key);
+    for (const proto::FreezeRecord::RestoredBatch& restored : freeze.restored_batches()) {
+      if (restored.batch_id() != batch_id) continue;
+      batch.order_sequence = restored.order_sequence();
+      batch.freeze_names[compute_freeze_id(freeze)] = freeze.name();
+    }
+  }
+  return batch.freeze_names.empty() ? std::nullopt : std::optional(std::move(batch));
+}
+
 /// Returns the digests that the commit of `record`, as its ingest wrote it, has after `previous` in
 /// each epoch up to `last_epoch_number`.
 std::set<std::string> compute_commit_digests(proto::BatchRecord record,
@@ -115,11 +130,13 @@ std::optional<FormerBatch> OmittedBatchFinder::find_batch(
     if (get_batch_origin(snapshot_, {.record = omitted}).batch_id() == request.origin().batch_id())
       records.push_back(omitted);
   }
-  FormerBatch batch;
+  std::optional<FormerBatch> listed = find_restored_member(snapshot_, request.origin().batch_id());
+  FormerBatch batch = listed.value_or(FormerBatch());
   if (records.empty()) {
     const std::optional<bool> is_lost = is_lost_commit(events_, request);
-    if (!is_lost.value_or(request.has_same_history())) return std::nullopt;
+    if (!is_lost.value_or(request.has_same_history())) return listed;
     batch.is_assumed = !is_lost && request.is_history_assumed();
+    if (batch.is_assumed && listed) return listed;
     records.push_back(request.record());
   }
   batch.order_sequence = get_order_sequence(records.front());

@@ -29,7 +29,8 @@ class OmittedBatchFinder {
  public:
   explicit OmittedBatchFinder(const CatalogSnapshot& snapshot);
 
-  /// If the event of the batch's commit is lost, the backup's record stands for it.
+  /// If the event of the batch's commit is lost, the backup's record stands for it, and so do the
+  /// freezes that list the batch as restored.
   std::optional<FormerBatch> find_batch(const proto::CommitImportRequest& request) const;
 
  private:

@@ -322,6 +322,7 @@ Result<proto::FreezeSummary> DataManagementService::attempt_freeze(const Catalog
     freeze.set_sequence(snapshot.get_last_sequence() + 1);
     freeze.set_creation_unix_seconds(get_unix_seconds());
     record_site_density(current, freeze);
+    record_restored_batches(snapshot, freeze);
     FIDELIS_TRY(context_.event_log.append_event(
         snapshot,
         Transaction()

@@ -217,6 +217,27 @@ def test_restore_serves_a_batch_that_no_nameless_withdrawal_has_replaced(cluster
     assert list_samples(cluster) == ["K", "S"]
 
 
+def test_restore_serves_a_batch_that_was_restored_after_its_replacement(cluster, directory):
+    """Regression test for D119. A restore keeps the time of the batch's first commit."""
+    restore = ("backup", "restore", directory / "backup", "--yes")
+    create = ("backup", "create", directory / "backup")
+    ingest_samples(cluster, "first", ["S", "T"])
+    cluster.run_command(*create)
+    cluster.wipe_machines(cluster.get_machine_names())
+    cluster.start_cluster()
+    ingest_withdrawn_batch(cluster, "trial", ["S"])
+    commit_seconds = int(time.time())
+    cluster.run_command(*restore)
+    cluster.wait_for_chunks()
+    # A commit's time has whole seconds.
+    wait_until(lambda: int(time.time()) > commit_seconds)
+    cluster.run_command(*create)
+    recover_without_files(cluster, list_chunk_files(cluster))
+    assert 'has lost batch "first"' in run_failing(cluster, *create)
+    cluster.run_command(*restore)
+    assert list_samples(cluster) == ["S", "T"]
+
+
 def test_backup_keeps_an_annotation_after_two_lost_imports(cluster, directory):
     """Regression test for L88. The recovery keeps only the second of three imports."""
     create = ("backup", "create", directory / "backup")

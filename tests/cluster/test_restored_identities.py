@@ -257,3 +257,32 @@ def test_two_lost_withdrawals_erase_no_reused_name(cluster, tmp_path, is_conflic
         cluster.run_command("withdraw", "--yes", "--allow-reused-names", "U", "V")
         cluster.run_command("backup", "restore", backup, "--yes")
     assert list_samples(cluster, "--batch=b") == ["B", "S"]
+
+
+@pytest.mark.parametrize("has_later_backup", [False, True])
+def test_batch_whose_restore_is_lost_rejoins_its_freezes(cluster, tmp_path, has_later_backup):
+    """Regression test for W167. The backup precedes the deployment whose commit of "a" is lost."""
+    backup = tmp_path / "backup"
+    restore = ("backup", "restore", backup, "--yes")
+    ingest_samples(cluster, "a", ["A"])
+    ingest_samples(cluster, "b", ["B"])
+    cluster.run_command("freeze", "create", "imported")
+    cluster.run_command("backup", "create", backup)
+    cluster.wipe_machines(cluster.get_machine_names())
+    cluster.start_cluster()
+    cluster.run_command(*restore, "--batch=a")
+    paths = list_last_event_records(cluster)
+    cluster.run_command(*restore)
+    cluster.wait_for_chunks()
+    cluster.run_command("freeze", "create", "before")
+    recover_without_files(cluster, paths)
+    cluster.run_command("freeze", "create", "after")
+    if has_later_backup:
+        create_incomplete_backup(cluster, backup)
+        cluster.wipe_machines(cluster.get_machine_names())
+        cluster.start_cluster()
+    cluster.run_command(*restore, *["--batch=a"] * (not has_later_backup))
+    samples = [
+        list_samples(cluster, f"--freeze={name}") for name in ("imported", "before", "after")
+    ]
+    assert samples == [["A", "B"], ["A", "B"], ["B"]]

@@ -175,6 +175,7 @@ void add_freezes(const CatalogSnapshot& snapshot, const proto::ExportCatalogRequ
     }
     record.clear_sequence();
     record.clear_excluded_attempt_ids();
+    record.clear_restored_batches();
     *freeze.mutable_record() = std::move(record);
     size_bytes += freeze.ByteSizeLong();
   }

@@ -222,6 +222,7 @@ Result<proto::Empty> ImportService::import_freeze(const proto::ImportFreezeReque
     } else if (exists) {
       return {};
     } else {
+      record_restored_batches(snapshot, freeze);
       transaction.put_value(key, freeze.SerializeAsString());
     }
     FIDELIS_TRY(context_.event_log.append_event(snapshot, std::move(transaction)));

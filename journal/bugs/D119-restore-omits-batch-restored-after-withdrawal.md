@@ -1,0 +1,12 @@
+# D119: a restore left out a batch that had been restored after its supposed replacement
+
+Status: fixed.
+
+- **Found by** a model that tested the fix of [W220](W220-restore-serves-twice-replaced-batch.md), which caused it. No release has it.
+- **Symptom.** A batch with sample S was ingested and withdrawn. Then an older batch with S was restored, backed up, and lost. The whole restore left it out as replaced, and exited with 1.
+- **Cause.** A restore keeps the time of the batch's first commit, so the withdrawn batch counted as the later one.
+- **Fix.** A withdrawn batch replaces nothing if its commit precedes the last run in which the cluster had every batch of the backup.
+- **Rejected.** Comparing the commit sequences first: a catalog that returns to an old copy uses them again, which was a remainder of W220.
+- **Cost.** None. While every run since that commit has reported another lost batch, the order is unknown, and the error names `--batch`, as it does for every possible replacement.
+
+**Regression test.** `tests/cluster/test_restore_comparisons.py::test_restore_serves_a_batch_that_was_restored_after_its_replacement`
