@@ -50,6 +50,7 @@ Status GrantDirectory::store_response(const ScanBatch& batch,
   proto::GetGrantsResponse response = FIDELIS_TRY(std::move(reply));
   renewals_[&batch].grants = FIDELIS_TRY(BatchGrants::parse_grants(
       std::move(*response.mutable_grants()), batch.grants->get_request()));
+  if (batch.report_grants) batch.report_grants(renewals_[&batch].grants);
   return {};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -68,6 +69,8 @@ struct ScanBatch {
   std::vector<proto::LocatedSparseSlot> sparse_slots = {};
   /// Null unless the batch has a withdrawn sample, and a key of ScanRequest::mask_field_names.
   std::shared_ptr<RemovedFields> removed_fields = {};
+  /// If set, it receives each renewal of `grants`, on the scan's control thread.
+  std::function<void(std::shared_ptr<const BatchGrants>)> report_grants = {};
 
   /// Includes withdrawn samples.
   uint32_t get_stored_sample_count() const {

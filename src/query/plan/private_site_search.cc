@@ -60,8 +60,8 @@ class BatchCarrierSearch {
   Result<SiteKeys> list_private_keys(uint64_t max_record_count) {
     SiteKeys private_keys;
     bool has_dropped_records = false;
-    const std::unique_ptr<Scan> scan =
-        FIDELIS_TRY(open_site_probe(client_, request_, snapshot_, batch_index_, kSiteAlleles));
+    const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_site_probe(
+        client_, request_, snapshot_, snapshot_.batches[batch_index_], kSiteAlleles));
     FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) -> Status {
       add_records(block.batches[0]);
       if (records_.size() <= std::max<uint64_t>(max_record_count, kMaxSearchedRecordCount))

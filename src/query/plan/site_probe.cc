@@ -3,17 +3,15 @@
 namespace fidelis {
 
 Result<std::unique_ptr<Scan>> open_site_probe(ScanClient& client, const ScanRequest& request,
-                                              const ScanSnapshot& snapshot, size_t batch_index,
+                                              const ScanSnapshot& snapshot, ScanBatch batch,
                                               SiteColumnMask columns) {
-  ScanSnapshot site_snapshot{.revision = snapshot.revision,
-                             .batches = {snapshot.batches[batch_index]},
-                             .contigs = snapshot.contigs,
-                             .nodes = snapshot.nodes};
-  ScanBatch& batch = site_snapshot.batches[0];
+  ScanSnapshot site_snapshot{
+      .revision = snapshot.revision, .contigs = snapshot.contigs, .nodes = snapshot.nodes};
   if (batch.removed_fields || batch.needs_span_redaction)
     site_snapshot.usage_snapshot = snapshot.usage_snapshot;
   batch.field_ids.clear();
   batch.needs_recount = batch.reads_stored_counts = false;
+  site_snapshot.batches.push_back(std::move(batch));
   return client.open_planned_scan({{.regions = request.regions,
                                     .field_names = std::vector<std::string>(),
                                     .site_columns = columns,
@@ -27,8 +25,8 @@ Result<bool> has_matching_record(ScanClient& client, const ScanRequest& request,
                                  SiteColumnMask columns,
                                  const std::function<bool(const Record&)>& is_match) {
   const RecordSchema schema = make_record_schema(*snapshot.batches[batch_index].manifest);
-  const std::unique_ptr<Scan> scan =
-      FIDELIS_TRY(open_site_probe(client, request, snapshot, batch_index, columns));
+  const std::unique_ptr<Scan> scan = FIDELIS_TRY(
+      open_site_probe(client, request, snapshot, snapshot.batches[batch_index], columns));
   bool has_match = false;
   const Status status = scan->consume_blocks([&](const RowBlock& block) -> Status {
     for (uint32_t index = 0; index < block.row_count; ++index) {

@@ -10,7 +10,7 @@ namespace fidelis {
 /// Opens a scan of `columns` of the sites of one batch of `snapshot`, which is that of `request`.
 /// Errors: those of ScanClient::open_planned_scan().
 Result<std::unique_ptr<Scan>> open_site_probe(ScanClient& client, const ScanRequest& request,
-                                              const ScanSnapshot& snapshot, size_t batch_index,
+                                              const ScanSnapshot& snapshot, ScanBatch batch,
                                               SiteColumnMask columns);
 
 /// Reads `columns` of the sites of one batch of `snapshot`, which is that of `request`, until

@@ -1,6 +1,7 @@
 #include "query/plan/span_probe.h"
 
 #include <atomic>
+#include <map>
 
 #include "base/mutex.h"
 #include "executor/scan_resources.h"
@@ -41,9 +42,23 @@ class SpanProbe : public SpanReader {
   }
 
  private:
+  /// Returns the batch with the grants that a probe has renewed last, so that not each of the later
+  /// probes renews them again.
+  ScanBatch copy_batch(uint32_t batch_index) {
+    ScanBatch batch = snapshot_.batches[batch_index];
+    batch.report_grants = [this, batch_index](std::shared_ptr<const BatchGrants> grants) {
+      const MutexLock lock(mutex_);
+      renewed_grants_[batch_index] = std::move(grants);
+    };
+    const MutexLock lock(mutex_);
+    if (const auto renewed = renewed_grants_.find(batch_index); renewed != renewed_grants_.end())
+      batch.grants = renewed->second;
+    return batch;
+  }
+
   Result<std::unique_ptr<Scan>> open_span_scan(uint32_t batch_index, uint32_t contig_index,
                                                std::vector<PositionRange> ranges,
-                                               SpanContent content) const {
+                                               SpanContent content) {
     const ScanBatch& batch = snapshot_.batches[batch_index];
     const RecordSchema& schema = matrix_.batches[batch_index].schema;
     const size_t thread_count = client_.get_resources().options.thread_pool->get_max_thread_count();
@@ -64,7 +79,7 @@ class SpanProbe : public SpanReader {
     // That saves a request to a coordinator, and its line in the audit log.
     if (content == SpanContent::kSites && batch.withdrawn_sample_count == 0 &&
         batch.slots.size() <= kMaxReusedSlotCount && covers_regions(batch, *plan.request.regions))
-      return open_site_probe(client_, plan.request, snapshot_, batch_index,
+      return open_site_probe(client_, plan.request, snapshot_, copy_batch(batch_index),
                              plan.request.site_columns);
     if (content == SpanContent::kCalls) {
       for (const FieldId field_id : schema.fields.list_field_ids())
@@ -77,7 +92,7 @@ class SpanProbe : public SpanReader {
   }
 
   Status scan_span(uint32_t batch_index, uint32_t contig_index, std::vector<PositionRange> ranges,
-                   SpanContent content, const BlockVisitor& visit_block) const {
+                   SpanContent content, const BlockVisitor& visit_block) {
     const std::unique_ptr<Scan> scan =
         FIDELIS_TRY(open_span_scan(batch_index, contig_index, std::move(ranges), content));
     return scan->consume_blocks([&](RowBlock block) {
@@ -95,6 +110,8 @@ class SpanProbe : public SpanReader {
   std::atomic<bool> has_failed_ = false;
   mutable Mutex mutex_;
   Status status_ FIDELIS_GUARDED_BY(mutex_);
+  /// By batch index.
+  std::map<uint32_t, std::shared_ptr<const BatchGrants>> renewed_grants_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace
