@@ -17,8 +17,19 @@ Status: open. The first symptom is fixed.
   of only batches of loci does not read the others: its row is the locus's exact allele, for which the carrier is `0/0`, as in their joint call.
 - **Rejected.** Deciding it from the carrier's batch alone either makes it reference for a plain allele that it may contain, or takes AF from every locus with an interrupted allele.
 - **Remainder.** So a carrier of an interrupted allele is `0/0` with `-r`, and `./.` with `--variants`, if only batches of loci are selected and another batch lists the indel
-  as a plain one. Neither cell is false. Agreement needs the unselected batches' sites in each region query of batches with a locus key. GATK and Strelka define RU too, so that
-  would widen the snapshots of ordinary cohorts, and the store has no scan that reads a batch without adding its rows. It was not built.
+  as a plain one. Neither cell is false.
+- **What a fix needs.** Take two stores with the same batches of loci, of which only the second has the plain batch. The first must give `0/0`, or a locus with an interrupted allele has no AF.
+  The second must give `./.` when all batches are selected, and so for any selection. A query that reads only the batches of loci cannot tell the two apart, so it must read the unselected ones.
+- **Attempt.** [A patch](../experiments/unselected-loci.patch) does that, for each block with a split row of a locus that a selected batch lacks, so other cohorts read nothing more.
+  The remainder's test then passes. Two tests in the patch, which pass without it, then fail:
+
+  | Case | With the patch |
+  |---|---|
+  | The plain batch is ingested while a dataset of the loci is open | A cell of that dataset changes from `0/0` to `./.` without an error |
+  | The chunks of the unselected plain batch are lost | A region query of the intact batches fails |
+
+  Pinning every batch at the start of such a query or dataset would end the first, and make the withdrawal of an unselected batch a conflict; that was not built. The second follows from any such read.
+  Both are worse than a true cell that another query leaves missing, so the patch was not applied.
 
 Tests, of which the last is expected to fail:
 
