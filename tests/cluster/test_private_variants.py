@@ -163,6 +163,21 @@ def test_merged_row_keeps_the_calls_of_a_private_record(batches):
         assert [row[:5] for row in batches.view_cells(*query, "-rchr1:102")] == ["101 C"]
 
 
+def test_merged_row_keeps_its_counts_beside_a_filtered_private_allele(batches):
+    """Regression test for W222. The second batch has that allele in a failing record."""
+    batches.add_batch(["100 A G PASS . GT 0/1 0/0"], REFERENCE)
+    records = ["100 A T PASS . GT 0/1 0/0 0/0", "100 A G LowQual . GT 0/0 1/1 0/0"]
+    batches.add_batch(records, REFERENCE)
+    withdrawn_name = f"{batches.names[0]}-0"
+    query = ["view", "--merge-alleles", "-fPASS", "--info=AC,AN,AF"]
+    (former_row,) = batches.run_query(*query, f"-s^{withdrawn_name}")[0]
+    assert "AN=6" in former_row[7].split(";")
+    for _ in visit_erasure_states(batches.cluster, withdrawn_name):
+        (row,) = batches.run_query(*query)[0]
+        assert row[4] == "T" and row[9:] == ["0/0", "0/1", "./.", "0/0"]
+        assert row[7] == "AC=1;AN=6"
+
+
 def test_merged_row_keeps_the_carriers_beside_a_private_allele(batches):
     """Regression test for W225. The second batch has blocks, and a call without reads."""
     batches.add_batch(["100 A G . . GT:DP 0/1:5 0/0:6"], REFERENCE, keys=KEYS)

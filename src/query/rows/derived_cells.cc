@@ -51,6 +51,11 @@ Status DerivedCells::derive_cells(const MatrixRow& row) {
     return {};
   arena_.release_bytes();
   resolver_.start_row(row.sources, row.split_allele);
+  // A source with all alleles of the row still lacks that one, as it did before the withdrawal.
+  const bool omits_private_allele =
+      is_remapped && std::ranges::any_of(row.sources, [](const SiteSource& source) {
+        return std::ranges::count(source.allele_map, kDroppedAllele) > 0;
+      });
   for (const SiteSource& source : row.sources) {
     if (matrix.batches[source.batch_index].sample_count == 0) continue;
     if (may_respell_row && resolver_.lists_respelled_allele(source.batch_index)) {
@@ -58,7 +63,7 @@ Status DerivedCells::derive_cells(const MatrixRow& row) {
       samples_.add_respelled_source(resolver_.count_batch_alleles(source.batch_index));
     }
     std::vector<Evidence> filtered_records;
-    if (is_remapped && !source.allele_map.empty() &&
+    if (is_remapped && (!source.allele_map.empty() || omits_private_allele) &&
         resolver_.lists_allele_elsewhere(source.batch_index, source.site_index)) {
       samples_.add_incomplete_source();
       samples_.has_split_allele |= resolver_.has_allele_in_other_row(source.site_index);
