@@ -37,6 +37,30 @@ def test_erasure_without_spare_machine(directory, variant):
     check_erasure_after_drains(directory, 0 if IS_CONTROL else retired_count, down_count)
 
 
+@pytest.mark.xfail(reason="L98", strict=True)
+def test_machines_that_return_after_an_erasure_restore_the_margin(start_cluster, directory):
+    """No machine is free for the primaries of the 3 that are down, so the erasure omits them."""
+    options = {"maintenance.erasure_delay_seconds": 0, "maintenance.grace_period_seconds": 3}
+    cluster = start_cluster(machine_count=10, coordinator_options=options)
+    sample_names = [f"S{index}" for index in range(100)]
+    path = write_small_vcf(directory / "batch.vcf", sample_names, site_count=200)
+    cluster.ingest_batch("batch", path, "--samples-per-tile=10", wait=True)
+    machines = cluster.get_machine_names()
+    for _ in range(3):
+        cluster.run_command("admin", "drain", machines.pop())
+    cluster.wait_for_exit(signal_servers(cluster, machines[:3], ["node-*"], signal.SIGKILL))
+    # Each tile has a withdrawn sample, so the erasure rewrites every chunk.
+    cluster.run_command("withdraw", "--yes", "--keep-info=none", *sample_names[::10])
+    # It suspends the grace period, and fails since the dead machines keep their chunks.
+    cluster.run_command("wait", "--timeout=10", check=False)
+    wait_until(lambda: any(chunk.version for chunk in list_chunks(cluster)))
+    wait_until(lambda: int(cluster.get_status()["erasure"]["pending_stripe_count"]) == 0)
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.start_cluster("--no-wait")
+    wait_until(lambda: cluster.get_status()["live_machine_count"] == 10)
+    wait_until(lambda: cluster.get_status()["margin"] == 3, timeout=10)
+
+
 def test_restripe_of_a_batch_whose_erasure_is_pending(directory):
     """It needs a server's certificate, since no user may read the withdrawn cells."""
 
