@@ -6,8 +6,8 @@ Status: fixed.
 - **Symptom.** Once the later batch was withdrawn, or while it was not restored yet, `withdraw --allow-reused-names --keep-info none S` erased CSQ of the earlier one.
 - **Cause.** The decision applied to the latest committed batch with the name.
 - **Fix.** If an absent batch has the name too, a decision with that option is refused unless it changes nothing.
-- **Review.** A model found the same loss if S was still a sample of the withdrawn, omitted or lost batch, since only withdrawn names were compared, and after a restore in another order.
-  The decision now uses the check that makes `withdraw` ask for the option, and the order of the ingests. A restore imports a withdrawn batch without its names, so a restored batch that precedes one counts as ambiguous.
+- **Review.** A model found the same loss if S was still a sample of the withdrawn, omitted or lost batch, since only withdrawn names were compared, and after a restore or a recovery had changed the order.
+  The decision now uses the check that makes `withdraw` ask for the option, and the order of the ingests. A restore imports a withdrawn batch without its names, so a restored batch that precedes one counts as ambiguous, and so does one that a recovery has committed again.
 - **Rejected.** Comparing the commit sequences: a restore imports withdrawn batches first.
 - **Cost.** Such a repetition exits with 1. So does a changed decision with that option for a restored batch that precedes an unrelated withdrawn one.
 
@@ -16,3 +16,4 @@ Status: fixed.
 - `tests/cluster/test_restore_reused_names.py::test_repeated_decision_erases_no_key_of_an_earlier_batch`
 - `tests/cluster/test_restore_reused_names.py::test_decision_for_an_absent_sample_erases_no_key_of_an_earlier_batch`
 - `tests/cluster/test_restore_reused_names.py::test_decision_applies_to_the_batch_that_was_ingested_last`
+- `tests/cluster/test_restore_reused_names.py::test_decision_applies_to_the_last_ingest_after_a_recovery`

@@ -7,7 +7,7 @@ Status: fixed.
 - **Cause.** Without that record both batches have U, so the earlier one is removed and merged again, like one that a recovery had left out. Its withdrawal of S then counted as one that the later batch's catalog had never seen.
 - **Fix.** Its withdrawals count as known, unless a recovery has left the batch out, or one of release 0.1.0 may have.
 - **Review.** A model found the same loss with two lost records, when both batches were superseded. The earlier one was merged again first, and so followed the later one, whose ingest
-  then seemed not to have known its withdrawal. The withdrawals in the events before a commit now count as known too.
+  then seemed not to have known its withdrawal. The withdrawals that the catalog had at a batch's first commit now count as known too. The first form of that caused [W228](W228-recovery-counts-absent-withdrawal-as-known.md).
 - **Cost.** None.
 
 **Regression tests.**

@@ -91,14 +91,27 @@ int get_count(const WithdrawalCounts& counts, uint64_t hash) {
   return found == counts.end() ? 0 : found->second;
 }
 
-/// Raises `counts` by the withdrawals that precede `commit_sequence`, whose batches a recovery may
-/// have left out or moved to the end. No count rises above that of `merged`, so none is forwarded.
-void add_preceding_withdrawals(uint64_t commit_sequence, const MergedHistory& merged,
+/// Raises `counts` by the withdrawals that the catalog had at the first commit of `record`. A
+/// recovery may have left their batches out since, or moved them to the end. No count rises above
+/// that of `merged`, so none is forwarded.
+void add_preceding_withdrawals(const BatchRecord& record, const MergedHistory& merged,
                                WithdrawalCounts& counts) {
+  const uint64_t commit_sequence = find_first_commits(merged.events)[record.attempt_id()];
+  if (commit_sequence == 0) return;
+  const auto events = merged.events | std::views::take(commit_sequence - 1);
+  std::set<uint64_t> absent_sequences;
+  for (const proto::CatalogEvent& event : events) {
+    if (ends_recovery(event))
+      absent_sequences = {event.absent_sequences().begin(), event.absent_sequences().end()};
+  }
   EventValues values;
-  for (const proto::CatalogEvent& event : merged.events) {
-    if (event.sequence() >= commit_sequence) break;
-    replay_event(event, values);
+  for (const proto::CatalogEvent& event : events) {
+    if (!absent_sequences.contains(event.sequence())) replay_event(event, values);
+  }
+  // That catalog had the withdrawn names of an omitted batch only if it had a name tombstone.
+  for (const BatchRecord& other : list_committed_batches(values)) {
+    if (absent_sequences.contains(other.commit_sequence()))
+      values.erase(make_batch_key(other.attempt_id()));
   }
   for (const auto& [hash, count] : count_withdrawn_names(values, merged)) {
     const int known_count = std::min(count, get_count(merged.withdrawal_counts, hash));
@@ -474,9 +487,9 @@ EventValues merge_changes(const proto::CatalogEvent& event, const ChangeOrigin& 
 EventValues merge_value(const std::string& key, const std::string& value, ChangeOrigin origin,
                         MergedHistory& merged) {
   if (key.starts_with(kBatchPrefix) && origin.is_earlier) {
-    const uint64_t commit_sequence = parse_message<BatchRecord>(value).commit_sequence();
+    const auto incoming = parse_message<BatchRecord>(value);
     for (const BatchRecord& record : list_batch_records(merged.values)) {
-      if (record.commit_sequence() >= commit_sequence) break;
+      if (record.commit_sequence() >= incoming.commit_sequence()) break;
       origin.former_values[make_batch_key(record.attempt_id())] = record.SerializeAsString();
     }
     EventValues values = origin.former_values;
@@ -485,7 +498,7 @@ EventValues merge_value(const std::string& key, const std::string& value, Change
     EventValues kept_values = merged.values;
     if (origin.was_batch_known) kept_values[key] = value;
     merged.withdrawal_counts = count_withdrawn_names(kept_values, merged);
-    add_preceding_withdrawals(commit_sequence, merged, origin.withdrawal_counts);
+    add_preceding_withdrawals(incoming, merged, origin.withdrawal_counts);
   }
   ChangeMerger merger(origin, merged);
   merger.merge_write(key, value);

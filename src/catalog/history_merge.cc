@@ -429,6 +429,15 @@ bool ends_recovery(const proto::CatalogEvent& event) {
   return event.epoch_number() != 0 && event.writes().empty() && event.merged_record_names().empty();
 }
 
+std::map<uint64_t, uint64_t> find_first_commits(std::span<const proto::CatalogEvent> events) {
+  std::map<uint64_t, uint64_t> sequences;
+  for (const proto::CatalogEvent& event : events) {
+    for (const proto::BatchRecord& record : list_committed_writes(event))
+      sequences.try_emplace(record.attempt_id(), record.commit_sequence());
+  }
+  return sequences;
+}
+
 bool MergedHistory::has_commit(const proto::BatchRecord& record) const {
   return std::ranges::any_of(events, [&](const proto::CatalogEvent& event) {
     return std::ranges::count(list_committed_writes(event), record.attempt_id(),

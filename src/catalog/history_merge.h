@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -37,6 +38,10 @@ std::vector<proto::BatchRecord> list_batch_records(const EventValues& values);
 
 /// Whether a recovery has ended with `event`.
 bool ends_recovery(const proto::CatalogEvent& event);
+
+/// Returns, by attempt ID, the `commit_sequence` that each batch had before any recovery has
+/// committed it again.
+std::map<uint64_t, uint64_t> find_first_commits(std::span<const proto::CatalogEvent> events);
 
 /// Fails unless two batches that no ingest has compared can be in one matrix.
 using BatchComparison =

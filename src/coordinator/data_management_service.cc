@@ -8,6 +8,8 @@
 #include "catalog/batch_origins.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/event_history.h"
+#include "catalog/history_merge.h"
 #include "catalog/name_hash_pages.h"
 #include "catalog/omitted_withdrawals.h"
 #include "catalog/pending_events.h"
@@ -185,9 +187,17 @@ std::unordered_set<uint64_t> list_names_of_absent_batches(const CatalogSnapshot&
   return hashes;
 }
 
-/// Returns the committed batches in the order of their ingests, which a restore may have changed.
-std::vector<const Batch*> list_batches_by_ingest(const CatalogSnapshot& snapshot) {
+/// Returns the committed batches in the order of their ingests, which a recovery or a restore may
+/// have changed. `first_commits` is from find_first_commits().
+std::vector<const Batch*> list_batches_by_ingest(
+    const CatalogSnapshot& snapshot, const std::map<uint64_t, uint64_t>& first_commits) {
   std::vector<const Batch*> batches = snapshot.list_committed_batches();
+  std::ranges::sort(batches, {}, [&](const Batch* batch) {
+    const auto first = first_commits.find(batch->record.attempt_id());
+    const uint64_t sequence = get_order_sequence(batch->record);
+    return std::pair(first == first_commits.end() ? sequence : std::min(sequence, first->second),
+                     batch->record.commit_sequence());
+  });
   for (auto batch = batches.begin(); batch != batches.end(); ++batch) {
     const proto::BatchOrigin origin = get_batch_origin(snapshot, **batch);
     if (origin.batch_id() == (*batch)->record.attempt_id()) continue;
@@ -212,18 +222,24 @@ Status add_former_batches(EventLog& event_log, const CatalogSnapshot& snapshot,
   if (hashes.empty()) return {};
   std::unordered_set<uint64_t> ambiguous_hashes;
   int64_t absent_unix_seconds = -1;
+  std::map<uint64_t, uint64_t> first_commits;
   if (request.allows_reused_names() && request.decides_info_keys()) {
     ambiguous_hashes = list_names_of_absent_batches(snapshot);
     ambiguous_hashes.merge(FIDELIS_TRY(find_reused_hashes(event_log, snapshot, hashes)));
     absent_unix_seconds = find_last_absent_commit_time(snapshot);
+    first_commits = find_first_commits(list_events(snapshot));
   }
   const std::vector kept_keys(request.kept_info_keys().begin(), request.kept_info_keys().end());
-  const std::vector<const Batch*> batches = list_batches_by_ingest(snapshot);
+  const std::vector<const Batch*> batches = list_batches_by_ingest(snapshot, first_commits);
   for (const Batch* batch : batches | std::views::reverse) {
-    // A restore assigns other sequences, and imports a withdrawn batch without its samples' names.
+    // The sequence of such a batch does not order it among the absent ones, and a restore imports a
+    // withdrawn batch without its samples' names.
+    const auto first = first_commits.find(batch->record.attempt_id());
+    const bool was_committed_again =
+        get_batch_origin(snapshot, *batch).batch_id() != batch->record.attempt_id() ||
+        (first != first_commits.end() && first->second != batch->record.commit_sequence());
     const bool may_precede_absent_batch =
-        batch->record.commit_unix_seconds() <= absent_unix_seconds &&
-        get_batch_origin(snapshot, *batch).batch_id() != batch->record.attempt_id();
+        was_committed_again && batch->record.commit_unix_seconds() <= absent_unix_seconds;
     bool has_ambiguous_name = false;
     for (const uint64_t hash : hash_withdrawn_names(*batch)) {
       if (!hashes.contains(hash)) continue;

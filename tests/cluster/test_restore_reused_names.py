@@ -185,3 +185,21 @@ def test_decision_applies_to_the_batch_that_was_ingested_last(
     for store in (cluster, target):
         store.run_command(*REUSING_DECISION, "--keep-info=none")
         assert [has_kept_key(store, name) for name in "ab"] == [True, False]
+
+
+def test_decision_applies_to_the_last_ingest_after_a_recovery(cluster, directory):
+    """Regression test for L96. Without the withdrawal of U, the recovery commits "a" after "b"."""
+    withdrawal = ("withdraw", "--yes", "--allow-reused-names", "--keep-info=MQ")
+    ingest_samples(cluster, directory, "a", samples=["A", "S", "U"])
+    cluster.run_command(*withdrawal, "S")
+    cluster.wait_for_chunks()
+    cluster.run_command(*withdrawal, "U")
+    record_paths = list_last_event_records(cluster)
+    ingest_samples(cluster, directory, "b", "--allow-reused-names", samples=["B", "S", "U"])
+    cluster.run_command(*withdrawal, "S", "U")
+    cluster.wait_for_chunks()
+    recover_with_files(cluster, recover_without_files(cluster, record_paths))
+    assert list_samples(cluster) == ["B", "A"]
+    cluster.run_command("withdraw", "--yes", "--keep-info=MQ")
+    cluster.run_command(*REUSING_DECISION, "--keep-info=none")
+    assert [has_kept_key(cluster, name) for name in "ab"] == [True, False]

@@ -286,3 +286,21 @@ def test_batch_whose_restore_is_lost_rejoins_its_freezes(cluster, tmp_path, has_
         list_samples(cluster, f"--freeze={name}") for name in ("imported", "before", "after")
     ]
     assert samples == [["A", "B"], ["A", "B"], ["B"]]
+
+
+@pytest.mark.parametrize("is_withdrawal_lost", [True, False])
+def test_returned_withdrawal_reaches_a_superseded_batch(cluster, is_withdrawal_lost):
+    """Regression test for W228. The catalog that ingests "b" lacks the commit of "a", and so the
+    withdrawn name S."""
+    ingest_samples(cluster, "a", ["A", "S", "U"])
+    paths = list_last_event_records(cluster)
+    cluster.run_command("withdraw", "--yes", "S")
+    if is_withdrawal_lost:
+        paths += list_last_event_records(cluster)
+    cluster.run_command("freeze", "create", "later")
+    contents = recover_without_files(cluster, paths)
+    contents |= recover_without_files(cluster, ingest_samples(cluster, "b", ["B", "S", "V"]))
+    ingest_samples(cluster, "c", ["C", "U", "V"])
+    cluster.run_command("withdraw", "--yes", "U", "V")
+    recover_with_files(cluster, contents)
+    assert sorted(list_samples(cluster)) == ["A", "B", "C"]
