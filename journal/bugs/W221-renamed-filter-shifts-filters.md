@@ -10,7 +10,8 @@ Status: fixed.
   And a FILTER that the input named `Hidden_...` counted as renamed; the check now compares the batch's whole prefix.
 - **Remainder,** which another model found, and fixed. The exemption of an unselected batch let `--all-sites` and a variant list drop the rows that only it lists, with exit code 0.
   Such a query now fails at a requested record with the renamed FILTER, unless another batch's record forms its stored row. Refusing it at the start would bring back the second fault, and
-  letting those records pass would add rows that the list excludes.
+  letting those records pass would add rows that the list excludes. A review of that found two faults, which are fixed. A record outside the region may join a merged row inside it, so the
+  longest record at its position now counts. And a query that drops the rows without a carrier was refused needlessly.
 - **Cost.** That also refuses a FILTER that only other batches define. A client cannot tell the two apart without learning the withdrawn name.
 
 **Regression tests.**

@@ -73,6 +73,9 @@ struct FrequencyFilter {
   bool is_active() const {
     return min_frequency || max_frequency || min_count || max_count || max_missing_fraction;
   }
+  bool requires_carrier() const {
+    return (min_frequency && min_frequency->value > 0) || (min_count && min_count->value > 0);
+  }
 };
 
 /// The options that define the matrix for every kind of query.
@@ -84,6 +87,8 @@ struct MatrixOptions {
   std::optional<std::vector<std::string>> filter_names;
   CallMask mask;
   FrequencyFilter frequency_filter;
+  /// Tells open_matrix_scan() that its caller drops the rows without a selected carrier.
+  bool is_non_reference_only = false;
 
   /// Whether the stored rows or their GT change with the values of the cells.
   bool depends_on_calls() const { return mask.has_minimum() || frequency_filter.is_active(); }

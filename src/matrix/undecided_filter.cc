@@ -16,12 +16,27 @@ bool has_passing_record(const MatrixPlan& plan, const RowBlock& block, uint32_t 
   return has_record;
 }
 
+/// A merged row may have the span of any record at its position.
+int64_t find_merged_end(const RowBlock& block, int64_t position) {
+  int64_t end = position + 1;
+  for (const BatchRows& rows : block.batches) {
+    const auto& positions = rows.sites->positions;
+    const auto [first, last] = std::ranges::equal_range(positions, position);
+    for (uint32_t site = first - positions.begin(); site < last - positions.begin(); ++site) {
+      if (!rows.is_private(site)) end = std::max(end, rows.sites->get_end(site));
+    }
+  }
+  return end;
+}
+
 bool has_requested_row(const MatrixPlan& plan, const RowBlock& block, const Record& record) {
   const auto is_requested = [&](PositionRange range) {
     return block.owns_position(range.start) && plan.is_requested(block, range);
   };
-  if (plan.row_form != RowForm::kSplit)
-    return is_requested({record.get_position(), record.get_end()});
+  const int64_t position = record.get_position();
+  if (plan.row_form == RowForm::kStored) return is_requested({position, record.get_end()});
+  if (plan.row_form == RowForm::kMerged)
+    return is_requested({position, find_merged_end(block, position)});
   std::vector<NormalizedAllele> alleles;
   record.normalize_alleles(alleles);
   const std::string& contig = plan.contigs[block.contig_index].name();

@@ -125,6 +125,10 @@ Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(
     BatchRules& rules = plan->batches.emplace_back(batch.manifest, batch.sample_indexes, options);
     if (options.filter_names)
       FIDELIS_TRY(check_renamed_filters(snapshot, batch, *options.filter_names, rules));
+    // An unselected record only adds a row without a carrier, unless it is merged into another.
+    if (row_form != RowForm::kMerged &&
+        (options.is_non_reference_only || options.frequency_filter.requires_carrier()))
+      rules.undecided_filter_indexes.clear();
     if (batch.withdrawn_sample_count > 0) mask_absent_fields(rules);
     plan->sample_count += batch.sample_indexes.size();
   }

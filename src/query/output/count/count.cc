@@ -264,6 +264,7 @@ Result<CountScan> CountScan::open_scan(ScanClient& client, ScanRequest request,
   FIDELIS_TRY(resolve_variants(client, request));
   if (options.is_non_reference_only && !options.locates_calls)
     add_shard_option("non_reference", "1", request);
+  options.matrix.is_non_reference_only = options.is_non_reference_only;
   CountScan scan;
   scan.client_ = &client;
   scan.matrix_ = FIDELIS_TRY(

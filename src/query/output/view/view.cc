@@ -180,7 +180,9 @@ Result<View> plan_rows(ScanClient& client, ScanRequest request, const ViewOption
   };
   const uint64_t memory_limit_bytes = request.memory_limit_bytes;
   const bool has_regions = request.regions.has_value();
-  auto [scan, matrix] = FIDELIS_TRY(open_matrix_scan(client, std::move(request), options.matrix,
+  MatrixOptions matrix_options = options.matrix;
+  matrix_options.is_non_reference_only = options.is_non_reference_only;
+  auto [scan, matrix] = FIDELIS_TRY(open_matrix_scan(client, std::move(request), matrix_options,
                                                      options.row_form, use, converts_genotypes));
   if (!options.is_dataset_part) FIDELIS_TRY(check_view_info_keys(scan->get_snapshot(), options));
   if (use == MatrixUse::kCalls) add_frequency_probe(client, *scan, matrix);
