@@ -5,8 +5,8 @@ Status: fixed.
 - **Found by** a model that tested the fix of [W220](W220-restore-serves-twice-replaced-batch.md), which caused it. No release has it.
 - **Symptom.** A batch with sample S was ingested and withdrawn. Then an older batch with S was restored, backed up, and lost. The whole restore left it out as replaced, and exited with 1.
 - **Cause.** A restore keeps the time of the batch's first commit, so the withdrawn batch counted as the later one.
-- **Fix.** A withdrawn batch replaces nothing if its commit precedes the last run in which the cluster had every batch of the backup.
-- **Rejected.** Comparing the commit sequences first: a catalog that returns to an old copy uses them again, which was a remainder of W220.
-- **Cost.** None. While every run since that commit has reported another lost batch, the order is unknown, and the error names `--batch`, as it does for every possible replacement.
+- **Fix.** A withdrawn batch replaces nothing if a run has listed it while the cluster still had the other batch.
+- **Rejected.** Comparing the commit sequences first: a catalog that returns to an old copy uses them again, which was a remainder of W220. Comparing with the time of the last run without a loss was built first, and served a replaced batch after a step of the clocks.
+- **Cost.** A new field in `BackupBatch`.
 
 **Regression test.** `tests/cluster/test_restore_comparisons.py::test_restore_serves_a_batch_that_was_restored_after_its_replacement`

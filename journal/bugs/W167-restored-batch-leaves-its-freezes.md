@@ -29,8 +29,8 @@ Status: fixed.
   - A run also replaced the snapshot's disk IDs, so afterwards a batch of an earlier deployment counted as one of this. Each batch that the catalog lacks now keeps its `sequence_origin`.
   - Where that is unknown, the freeze lists the batch as undecided, and `--backup-origin` decides at the restore. The cost is three new fields.
 - **Fifth fix.** A model restored a backup to a new deployment, created a freeze, and lost the record of a restored batch's commit before the next backup. No backup had that commit's digest, so the batch
-  counted as one of an earlier deployment, and left the freeze. A freeze now lists its restored batches and their positions, at about 14 bytes each. After the upgrade, one event per earlier freeze adds that list.
-  Where the record was lost before the upgrade, the catalog and the backup equal those of a batch that this cluster never had, so no rule is right for both.
+  counted as one of an earlier deployment, and left the freeze. A freeze now lists its restored batches and their positions, at about 14 bytes each. After the upgrade, one event per earlier freeze adds that list, and another one a batch that was left out then and has returned.
+  Where the record was lost before the batch was listed, the catalog and the backup equal those of a batch that this cluster never had, so no rule is right for both.
 
 **Regression tests.**
 

@@ -15,7 +15,7 @@ Status: fixed.
   A replacement that the cluster lost before any run saw it has left no trace, so no fix is possible there.
 - **Lower sequences.** A model found that comparison skipped after all disks had returned to an old image, which uses sequences again. They now only break a tie of the commits' times.
 - **Lost names.** The same model found that nothing has the names of an uncopied, withdrawn replacement once the record of its commit is lost too. The restore served the lost batch and exited with 0.
-  `create` now marks every earlier lost batch as possibly replaced. It exempts a withdrawal that a restore has imported, and a batch that was committed before the last run without a loss.
+  `create` now marks every earlier lost batch as possibly replaced. It exempts a withdrawal that a restore has imported, and one that a run has listed before the loss.
   Keeping the names' hashes in the withdrawal's record was rejected: it would not help the withdrawals that are already stored.
 - **Cost.** An obsolete batch no longer stands in for a replacement whose files are damaged or pruned. A new field in `BackupBatch`.
   A lost batch needs `--batch`, as the error says, also if the withdrawn batch without names was unrelated to it.
@@ -29,3 +29,4 @@ Status: fixed.
 - `tests/cluster/test_restore_comparisons.py::test_restore_omits_a_batch_whose_replacement_has_a_lower_sequence`
 - `tests/cluster/test_restore_comparisons.py::test_restore_omits_a_batch_whose_replacement_has_lost_its_commit`
 - `tests/cluster/test_restore_comparisons.py::test_restore_serves_a_batch_that_no_nameless_withdrawal_has_replaced`
+- `tests/fault/test_restore_clock_steps.py::test_restore_omits_a_replaced_batch_after_a_backup_with_a_later_time`

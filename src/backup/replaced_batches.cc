@@ -94,10 +94,9 @@ Status mark_batches_replaced_in_cluster(Session& session, const BackupDirectory&
               ? batch.sequence_origin() == proto::SEQUENCE_ORIGIN_SAME_HISTORY &&
                     batch.record().commit_sequence() > record.commit_sequence()
               : batch.record().commit_unix_seconds() > record.commit_unix_seconds();
-      // No batch of the backup was lost up to the snapshot's time, unless an earlier release has
-      // missed it. A restored batch keeps the time of its ingest, so `is_later` misses that one.
-      const bool has_outlived = batch.omission_run_number() != 0 &&
-                                record.commit_unix_seconds() < snapshot.unix_seconds();
+      // A restored batch keeps the time of its ingest, so `is_later` misses that one.
+      const bool has_outlived = withdrawn.first_run_number() != 0 &&
+                                withdrawn.first_run_number() < batch.omission_run_number();
       if (!is_omitted(batch) || is_later || has_outlived ||
           !batch.deleted_replacement_name().empty())
         continue;

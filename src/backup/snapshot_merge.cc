@@ -266,7 +266,14 @@ proto::BackupSnapshot merge_catalog(const proto::BackupSnapshot& previous,
   proto::BackupSnapshot merged = catalog;
   merged.clear_omitted_batches();
   for (proto::BackupBatch& batch : *merged.mutable_batches()) {
-    if (const auto* former = find_batch(previous, batch.batch_id())) merge_batch(*former, batch);
+    const proto::BackupBatch* former = find_batch(previous, batch.batch_id());
+    if (former == nullptr) {
+      batch.set_first_run_number(previous.run_number() + 1);
+      continue;
+    }
+    merge_batch(*former, batch);
+    batch.set_first_run_number(former->first_run_number() != 0 ? former->first_run_number()
+                                                               : previous.run_number());
   }
   add_absent_batches(previous, merged);
   for (proto::BackupBatch& batch : *merged.mutable_batches()) {

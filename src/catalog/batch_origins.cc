@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <unordered_set>
+
 namespace fidelis {
 
 std::string make_origin_key(uint64_t attempt_id) {
@@ -23,12 +25,15 @@ const Batch* find_batch_by_origin(const CatalogSnapshot& snapshot, uint64_t batc
 }
 
 void record_restored_batches(const CatalogSnapshot& snapshot, proto::FreezeRecord& freeze) {
-  freeze.clear_restored_batches();
+  std::unordered_set<uint64_t> listed_ids;
+  for (const auto& restored : freeze.restored_batches()) listed_ids.insert(restored.batch_id());
   for (const Batch* batch : snapshot.list_committed_batches()) {
     // A batch that has rejoined the freeze is identified by its first commit.
     if (batch->record.commit_sequence() > freeze.sequence()) continue;
     const uint64_t batch_id = get_batch_origin(snapshot, *batch).batch_id();
-    if (batch_id == batch->record.attempt_id() || !is_in_freeze(batch->record, freeze)) continue;
+    if (batch_id == batch->record.attempt_id() || listed_ids.contains(batch_id) ||
+        !is_in_freeze(batch->record, freeze))
+      continue;
     proto::FreezeRecord::RestoredBatch& restored = *freeze.add_restored_batches();
     restored.set_batch_id(batch_id);
     restored.set_order_sequence(get_order_sequence(batch->record));

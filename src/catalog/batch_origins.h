@@ -19,7 +19,7 @@ proto::BatchOrigin get_batch_origin(const CatalogSnapshot& snapshot, const Batch
 /// Returns the attempt in any state that has `batch_id`, or null.
 const Batch* find_batch_by_origin(const CatalogSnapshot& snapshot, uint64_t batch_id);
 
-/// Sets `restored_batches` of `freeze` to those of `snapshot` that it was created with.
+/// Extends `restored_batches` of `freeze` by those of `snapshot` that it was created with.
 void record_restored_batches(const CatalogSnapshot& snapshot, proto::FreezeRecord& freeze);
 
 }  // namespace fidelis

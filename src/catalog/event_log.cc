@@ -62,9 +62,9 @@ Transaction find_missing_event(const CatalogSnapshot& snapshot) {
   // The freezes of earlier versions do not list their restored batches.
   for (const KeyValue* entry : snapshot.list_values(kFreezePrefix)) {
     auto freeze = snapshot.parse_value<proto::FreezeRecord>(entry->key);
-    if (!freeze.restored_batches().empty()) continue;
+    const int listed_count = freeze.restored_batches_size();
     record_restored_batches(snapshot, freeze);
-    if (!freeze.restored_batches().empty())
+    if (freeze.restored_batches_size() != listed_count)
       return Transaction().put_value(entry->key, freeze.SerializeAsString());
   }
   return {};

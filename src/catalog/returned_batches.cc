@@ -126,6 +126,12 @@ std::vector<proto::BatchRecord> apply_repeated_withdrawals(const MergedHistory& 
 
 EventValues exclude_absent_batches(const MergedHistory& merged) {
   const std::vector<proto::BatchRecord> records = list_batch_records(merged.values);
+  // By sequence. A freeze can outlast the record of its own event in a later write.
+  std::multimap<uint64_t, std::pair<std::string, proto::FreezeRecord>> freezes;
+  for (const auto& [key, value] : merged.values) {
+    if (proto::FreezeRecord freeze; key.starts_with(kFreezePrefix) && freeze.ParseFromString(value))
+      freezes.emplace(freeze.sequence(), std::pair(key, freeze));
+  }
   std::vector<const proto::BatchRecord*> absent_records;
   EventValues writes;
   for (const proto::CatalogEvent& event : merged.events) {
@@ -137,17 +143,12 @@ EventValues exclude_absent_batches(const MergedHistory& merged) {
         }
       }
     }
-    for (const proto::CatalogWrite& write : event.writes()) {
-      proto::FreezeRecord freeze;
-      if (!write.key().starts_with(kFreezePrefix) ||
-          !freeze.ParseFromString(merged.values.at(write.key())) ||
-          freeze.sequence() != event.sequence()) {
-        continue;
-      }
+    for (auto [entry, end] = freezes.equal_range(event.sequence()); entry != end; ++entry) {
+      auto& [key, freeze] = entry->second;
       for (const proto::BatchRecord* record : absent_records) {
         if (!is_in_freeze(*record, freeze)) continue;
         freeze.add_excluded_attempt_ids(record->attempt_id());
-        writes[write.key()] = freeze.SerializeAsString();
+        writes[key] = freeze.SerializeAsString();
       }
     }
   }

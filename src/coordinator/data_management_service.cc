@@ -201,10 +201,7 @@ std::vector<const Batch*> list_batches_by_ingest(
   for (auto batch = batches.begin(); batch != batches.end(); ++batch) {
     const proto::BatchOrigin origin = get_batch_origin(snapshot, **batch);
     if (origin.batch_id() == (*batch)->record.attempt_id()) continue;
-    const int64_t unix_seconds = (*batch)->record.commit_unix_seconds();
     const auto successor = std::find_if(batches.begin(), batch, [&](const Batch* other) {
-      if (other->record.commit_unix_seconds() != unix_seconds)
-        return other->record.commit_unix_seconds() > unix_seconds;
       return std::ranges::count(origin.later_batch_ids(),
                                 get_batch_origin(snapshot, *other).batch_id()) != 0;
     });
@@ -223,7 +220,8 @@ Status add_former_batches(EventLog& event_log, const CatalogSnapshot& snapshot,
   std::unordered_set<uint64_t> ambiguous_hashes;
   int64_t absent_unix_seconds = -1;
   std::map<uint64_t, uint64_t> first_commits;
-  if (request.allows_reused_names() && request.decides_info_keys()) {
+  const bool decides_for_latest = request.allows_reused_names() && request.decides_info_keys();
+  if (decides_for_latest) {
     ambiguous_hashes = list_names_of_absent_batches(snapshot);
     ambiguous_hashes.merge(FIDELIS_TRY(find_reused_hashes(event_log, snapshot, hashes)));
     absent_unix_seconds = find_last_absent_commit_time(snapshot);
@@ -238,13 +236,20 @@ Status add_former_batches(EventLog& event_log, const CatalogSnapshot& snapshot,
     const bool was_committed_again =
         get_batch_origin(snapshot, *batch).batch_id() != batch->record.attempt_id() ||
         (first != first_commits.end() && first->second != batch->record.commit_sequence());
-    const bool may_precede_absent_batch =
-        was_committed_again && batch->record.commit_unix_seconds() <= absent_unix_seconds;
+    // An earlier release's restore may have changed the order without recording that.
+    const int64_t unix_seconds = batch->record.commit_unix_seconds();
+    const auto has_later_time = [&](const Batch* other) {
+      return other->record.commit_unix_seconds() > unix_seconds;
+    };
+    const bool may_precede_other_batch =
+        decides_for_latest && was_committed_again &&
+        (unix_seconds <= absent_unix_seconds ||
+         std::any_of(batches.begin(), std::ranges::find(batches, batch), has_later_time));
     bool has_ambiguous_name = false;
     for (const uint64_t hash : hash_withdrawn_names(*batch)) {
       if (!hashes.contains(hash)) continue;
       if (request.allows_reused_names()) hashes.erase(hash);
-      if (may_precede_absent_batch || ambiguous_hashes.contains(hash)) {
+      if (may_precede_other_batch || ambiguous_hashes.contains(hash)) {
         has_ambiguous_name = true;
       } else {
         samples.try_emplace(batch->record.attempt_id());
@@ -256,12 +261,13 @@ Status add_former_batches(EventLog& event_log, const CatalogSnapshot& snapshot,
         decide_info_keys(*batch->manifest, kept_keys, record).empty()) {
       continue;
     }
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "--keep-info would change the INFO keys of batch \"{}\", but a listed name "
-                      "may also belong to a batch that is withdrawn or absent; omit --keep-info. "
-                      "Without samples it applies to every batch with a pending decision, and "
-                      "without --allow-reused-names to every batch that had a listed name",
-                      record.batch_name());
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "--keep-info would change the INFO keys of batch \"{}\", but a listed name "
+        "may also belong to a batch that is withdrawn, absent or later; omit --keep-info. "
+        "Without samples it applies to every batch with a pending decision, and "
+        "without --allow-reused-names to every batch that had a listed name",
+        record.batch_name());
   }
   return {};
 }

@@ -202,9 +202,6 @@ def test_restore_serves_a_batch_that_no_nameless_withdrawal_has_replaced(cluster
     ingest_samples(cluster, "kept", ["K"])
     chunk_paths = ingest_samples(cluster, "first", ["S"])
     record_paths = ingest_withdrawn_batch(cluster, "earlier", ["T"])
-    commit_seconds = int(time.time())
-    # A commit's time has whole seconds.
-    wait_until(lambda: int(time.time()) > commit_seconds)
     cluster.run_command(*create)
     recover_without_files(cluster, [*chunk_paths, *record_paths])
     ingest_withdrawn_batch(cluster, "imported", ["U"])
@@ -226,11 +223,8 @@ def test_restore_serves_a_batch_that_was_restored_after_its_replacement(cluster,
     cluster.wipe_machines(cluster.get_machine_names())
     cluster.start_cluster()
     ingest_withdrawn_batch(cluster, "trial", ["S"])
-    commit_seconds = int(time.time())
     cluster.run_command(*restore)
     cluster.wait_for_chunks()
-    # A commit's time has whole seconds.
-    wait_until(lambda: int(time.time()) > commit_seconds)
     cluster.run_command(*create)
     recover_without_files(cluster, list_chunk_files(cluster))
     assert 'has lost batch "first"' in run_failing(cluster, *create)

@@ -7,6 +7,7 @@
 #include "catalog/catalog_keys.h"
 #include "catalog/event_history.h"
 #include "catalog/part_recovery.h"
+#include "catalog/returned_batches.h"
 #include "model/manifest_encoding.h"
 #include "proto/user.pb.h"
 #include "tests/unit/catalog/test_history.h"
@@ -426,6 +427,27 @@ TEST_F(ReleaseHistoryTest, UndecidableHistoryIsReportedAndKeepsEveryWithdrawal) 
   merge_records({});
   EXPECT_THAT(merged_.losses, ElementsAre(HasSubstr("sequence=3")));
   EXPECT_THAT(get_batch(1).withdrawn_sample_indexes(), ElementsAre(1, 0));
+}
+
+/// Regression test for W229. Event 2 is a recovery that leaves the batch out, and event 3 is lost.
+TEST_F(HistoryMergeTest, FreezeWithoutItsOwnEventExcludesAnAbsentBatch) {
+  MergedHistory merged;
+  for (uint64_t sequence = 1; sequence <= 3; ++sequence)
+    merged.events.emplace_back().set_sequence(sequence);
+  merged.events[1].set_epoch_number(1);
+  merged.events[1].add_absent_sequences(1);
+  proto::BatchRecord batch;
+  batch.set_attempt_id(7);
+  batch.set_state(proto::BATCH_STATE_COMMITTED);
+  batch.set_commit_sequence(1);
+  merged.values[make_batch_key(7)] = batch.SerializeAsString();
+  proto::FreezeRecord freeze;
+  freeze.set_name("release");
+  freeze.set_sequence(3);
+  const std::string key = kFreezePrefix + freeze.name();
+  merged.values[key] = freeze.SerializeAsString();
+  ASSERT_TRUE(freeze.ParseFromString(exclude_absent_batches(merged)[key]));
+  EXPECT_THAT(freeze.excluded_attempt_ids(), ElementsAre(7));
 }
 
 }  // namespace
