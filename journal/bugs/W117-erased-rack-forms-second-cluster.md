@@ -17,6 +17,9 @@ Status: fixed.
   empty nodes then needed a token on a quorum of the voters, and on each that answered.
 - **Fourth fix.** A model reinstalled 4 voters on empty disks, as the recovery's manual says, while the other 3 were off. An ordinary recovery admitted an empty catalog. So did a
   coordinator by itself beside a standby's membership, once the 3 voters without a token had stopped. Both steps now need a token in the latest report of each initial voter.
+- **Fifth fix.** The fourth had dropped the quorum of tokens among the members. A model showed that 7 reinstalled voters, of which standbys had replaced 4, then recovered an empty catalog, and
+  that 3 voters with etcd data and returned tokens did not prevent one either. The quorum is required again. While no node has a record, an ordinary recovery also replaces no etcd cluster
+  that lacks a quorum: a first start bootstraps by itself.
 - **Options,** rejected without being built:
 
   | Option | Why not |

@@ -70,6 +70,15 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
              (!supervisor.needs_reset() || supervisor.probe_for_leader())) {
     return load.get_error();
   }
+  // A first start bootstraps etcd by itself, and the tokens may come from an installation.
+  if (coverage && !load && !replicas.has_records() &&
+      !has_served(*context.catalog.get_snapshot())) {
+    coverage = make_error(ErrorCode::kUnavailable,
+                          "the running nodes have empty disks, and this is no first start (a voter "
+                          "is absent or has etcd data); start the hosts that have the cluster's "
+                          "data, or to begin with an empty catalog, run `fidelis admin "
+                          "recover-catalog --allow-incomplete`");
+  }
   const Error pending{ErrorCode::kUnavailable, "an empty etcd cluster is starting"};
   if (supervisor.get_voter_set().epoch != epoch) return pending;
 

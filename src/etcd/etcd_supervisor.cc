@@ -212,7 +212,8 @@ std::vector<std::string> EtcdSupervisor::probe_awaited_standbys() {
 Status EtcdSupervisor::check_first_start_token() const {
   FIDELIS_TRY(fidelis::check_first_start_token(state_->config));
   // An installation of one host's files returns its token, so no subset of the voters suffices.
-  state_->directory->probe_peers(true);
+  const std::vector<Report> reports = state_->probe_all_candidates();
+  const proto::Membership& membership = reports.back().membership();
   // The latest report counts, so that a voter may fail after the bootstrap.
   const std::map<std::string, PeerState> peers = state_->directory->list_peers();
   for (const std::string& address : state_->config.initial_voters) {
@@ -227,7 +228,15 @@ Status EtcdSupervisor::check_first_start_token() const {
                         report.candidate().machine());
     }
   }
-  return {};
+  // Standbys have no tokens, and may have replaced the initial voters of a cluster that exists.
+  const auto token_count = std::ranges::count_if(reports, [&](const Report& report) {
+    const std::string& address = report.candidate().supervisor_address();
+    return find_member(membership, address) != nullptr &&
+           std::ranges::count(state_->config.initial_voters, address) != 0;
+  });
+  if (token_count >= kQuorumCount) return {};
+  return make_error(ErrorCode::kUnavailable, "only token_count={} voters show a first-start token",
+                    token_count);
 }
 
 Status EtcdSupervisor::start_epoch(uint32_t epoch_number,

@@ -56,8 +56,8 @@ class EtcdSupervisor {
   bool probe_for_leader();
   /// As probe_for_leader(), but returns PeerDirectory::list_awaited_standbys().
   std::vector<std::string> probe_awaited_standbys();
-  /// Succeeds if this coordinator has a token, and the latest report of each initial voter shows
-  /// one. Blocks for up to a second.
+  /// Succeeds if this coordinator has a token, the latest report of each initial voter shows one,
+  /// and a quorum of them are members and answer. Blocks for up to a second.
   Status check_first_start_token() const;
   /// Selects live machines, calls `claim_epoch`, and then starts an empty etcd cluster on them. The
   /// former data stays on disk. Returns before the cluster is ready.

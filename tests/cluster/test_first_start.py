@@ -65,20 +65,28 @@ def test_empty_nodes_admit_no_catalog_beside_a_saved_membership(deployment, dire
     wait_for_refused_recovery(deployment, "this is no first start")
 
 
-def test_four_reinstalled_voters_recover_no_empty_catalog(deployment, directory):
-    """Regression test for W117. They are a quorum with tokens, and the other 3 have the data."""
+@pytest.mark.parametrize("has_all_tokens", [False, True])
+def test_four_reinstalled_voters_recover_no_empty_catalog(deployment, directory, has_all_tokens):
+    """Regression test for W117. They are a quorum with tokens, and the other 3 have the data.
+
+    With `has_all_tokens`, those are installed again too, and run only their coordinators.
+    """
     hosts = deployment.make_host_names(1, 7)
     deployment.deploy_hosts(hosts)
     deployment.run_command("ingest", "--batch=a", write_small_vcf(directory / "a.vcf", ["A"]))
     deployment.run_command("wait")
     deployment.stop_hosts(hosts[4:], signal_number=signal.SIGKILL)
     erase_hosts(deployment, hosts[:4])
-    deployment.install_files(hosts[:4])
+    deployment.install_files(hosts if has_all_tokens else hosts[:4])
 
     deployment.start_hosts(hosts[:4])
+    if has_all_tokens:
+        deployment.start_hosts(hosts[4:], "coordinator")
     wait_for_refused_recovery(deployment, "this is no first start")
     deployment.start_hosts(hosts[4:])
-    deployment.run_command("admin", "recover-catalog", "--timeout=120")
+    # It is refused until the first heartbeat of one of those nodes.
+    recovery = ("admin", "recover-catalog", "--timeout=60")
+    wait_until(lambda: deployment.run_command(*recovery, check=False).returncode == 0, timeout=120)
     assert deployment.run_command("samples").stdout == "A\n"
 
 
