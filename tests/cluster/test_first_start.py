@@ -100,10 +100,11 @@ def test_four_reinstalled_voters_admit_no_empty_catalog(deployment, directory):
     deployment.stop_hosts(standbys, "node")
     erase_hosts(deployment, voters)
     deployment.install_files(voters[:4])
+    log_path = directory / "logs" / f"{voters[0]}.coordinator.log"
+    start_offset = log_path.stat().st_size
 
     deployment.start_hosts(voters)
-    log_path = directory / "logs" / f"{voters[0]}.coordinator.log"
-    wait_until(lambda: "has no first-start token); start the hosts" in log_path.read_text())
+    wait_until(lambda: b"has no first-start token); start" in log_path.read_bytes()[start_offset:])
     deployment.stop_hosts(voters[4:], "coordinator", signal_number=signal.SIGKILL)
     wait_for_refused_recovery(deployment, "this is no first start")
 
