@@ -13,6 +13,7 @@ from harness.forced_recoveries import (
     ingest_samples,
     list_event_records,
     list_last_event_records,
+    recover_without_copies,
     recover_without_files,
 )
 from harness.literal_batches import write_literal_batch
@@ -185,8 +186,8 @@ def test_restore_omits_a_batch_whose_replacement_has_lost_its_commit(cluster, di
     ingest_samples(cluster, "kept", ["K"])
     chunk_paths = ingest_samples(cluster, "first", ["S"])
     cluster.run_command("backup", "create", directory / "backup")
-    recover_without_files(cluster, chunk_paths)
-    recover_without_files(cluster, ingest_withdrawn_batch(cluster, "second", ["S"]))
+    recover_without_copies(cluster, chunk_paths)
+    recover_without_copies(cluster, ingest_withdrawn_batch(cluster, "second", ["S"]))
     assert restore_after_loss(cluster, directory / "backup") == ["K"]
     restore = ("backup", "restore", directory / "backup", "--yes")
     assert '"second" has or may have replaced it; --batch' in run_failing(cluster, *restore)
@@ -203,12 +204,12 @@ def test_restore_serves_a_batch_that_no_nameless_withdrawal_has_replaced(cluster
     chunk_paths = ingest_samples(cluster, "first", ["S"])
     record_paths = ingest_withdrawn_batch(cluster, "earlier", ["T"])
     cluster.run_command(*create)
-    recover_without_files(cluster, [*chunk_paths, *record_paths])
+    recover_without_copies(cluster, [*chunk_paths, *record_paths])
     ingest_withdrawn_batch(cluster, "imported", ["U"])
     assert restore_after_loss(cluster, directory / "backup") == ["K", "S"]
 
     cluster.wait_for_chunks()
-    recover_without_files(cluster, list_chunk_files(cluster))
+    recover_without_copies(cluster, list_chunk_files(cluster))
     assert 'has lost batch "first"' in run_failing(cluster, *create)
     cluster.run_command(*restore)
     assert list_samples(cluster) == ["K", "S"]

@@ -7,6 +7,7 @@ from harness.chunk_files import list_chunk_files
 from harness.forced_recoveries import (
     list_last_event_records,
     recover_with_files,
+    recover_without_copies,
     recover_without_files,
 )
 
@@ -158,7 +159,7 @@ def test_decision_for_an_absent_sample_erases_no_key_of_an_earlier_batch(
     else:
         record_paths = list_last_event_records(cluster)
         cluster.run_command("freeze", "create", "later")
-        recover_without_files(cluster, chunk_paths if case == "omitted" else record_paths)
+        recover_without_copies(cluster, chunk_paths if case == "omitted" else record_paths)
     if case == "restored":
         create_backup(cluster, backup)
         cluster = start_cluster()
@@ -198,7 +199,7 @@ def test_decision_applies_to_the_last_ingest_after_a_recovery(cluster, directory
     ingest_samples(cluster, directory, "b", "--allow-reused-names", samples=["B", "S", "U"])
     cluster.run_command(*withdrawal, "S", "U")
     cluster.wait_for_chunks()
-    recover_with_files(cluster, recover_without_files(cluster, record_paths))
+    recover_with_files(cluster, recover_without_copies(cluster, record_paths))
     assert list_samples(cluster) == ["B", "A"]
     cluster.run_command("withdraw", "--yes", "--keep-info=MQ")
     cluster.run_command(*REUSING_DECISION, "--keep-info=none")

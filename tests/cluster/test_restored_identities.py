@@ -13,6 +13,7 @@ from harness.forced_recoveries import (
     ingest_samples,
     list_last_event_records,
     recover_with_files,
+    recover_without_copies,
     recover_without_files,
 )
 from harness.literal_batches import write_literal_batch
@@ -252,7 +253,7 @@ def test_two_lost_withdrawals_erase_no_reused_name(cluster, tmp_path, is_conflic
     ingest_samples(cluster, "c", ["C", "U", "V"], "--allow-reused-names")
     if is_conflict_withdrawn:
         cluster.run_command("withdraw", "--yes", "--allow-reused-names", "U", "V")
-    recover_without_files(cluster, paths)
+    recover_without_copies(cluster, paths)
     if not is_conflict_withdrawn:
         cluster.run_command("withdraw", "--yes", "--allow-reused-names", "U", "V")
         cluster.run_command("backup", "restore", backup, "--yes")
@@ -275,7 +276,7 @@ def test_batch_whose_restore_is_lost_rejoins_its_freezes(cluster, tmp_path, has_
     cluster.run_command(*restore)
     cluster.wait_for_chunks()
     cluster.run_command("freeze", "create", "before")
-    recover_without_files(cluster, paths)
+    recover_without_copies(cluster, paths)
     cluster.run_command("freeze", "create", "after")
     if has_later_backup:
         create_incomplete_backup(cluster, backup)
@@ -298,8 +299,8 @@ def test_returned_withdrawal_reaches_a_superseded_batch(cluster, is_withdrawal_l
     if is_withdrawal_lost:
         paths += list_last_event_records(cluster)
     cluster.run_command("freeze", "create", "later")
-    contents = recover_without_files(cluster, paths)
-    contents |= recover_without_files(cluster, ingest_samples(cluster, "b", ["B", "S", "V"]))
+    contents = recover_without_copies(cluster, paths)
+    contents |= recover_without_copies(cluster, ingest_samples(cluster, "b", ["B", "S", "V"]))
     ingest_samples(cluster, "c", ["C", "U", "V"])
     cluster.run_command("withdraw", "--yes", "U", "V")
     recover_with_files(cluster, contents)

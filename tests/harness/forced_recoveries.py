@@ -43,6 +43,16 @@ def recover_without_files(cluster: Cluster, paths: Iterable[Path]) -> dict[Path,
     return contents
 
 
+def recover_without_copies(cluster: Cluster, paths: Iterable[Path]) -> dict[Path, bytes]:
+    """As recover_without_files(), and without any later copy of a record among `paths`."""
+    delete_etcd_data(cluster)
+    all_paths = set(paths)
+    for copies in list_event_records(cluster).values():
+        if all_paths.intersection(copies):
+            all_paths.update(copies)
+    return recover_without_files(cluster, all_paths)
+
+
 def recover_with_files(cluster: Cluster, contents: Mapping[Path, bytes]) -> str:
     """Writes `contents` back, and returns the stderr of an ordinary recovery."""
     cluster.stop_cluster()
