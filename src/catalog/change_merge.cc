@@ -97,16 +97,23 @@ int get_count(const WithdrawalCounts& counts, uint64_t hash) {
 void add_preceding_withdrawals(const BatchRecord& record, const MergedHistory& merged,
                                WithdrawalCounts& counts) {
   const uint64_t commit_sequence = find_first_commits(merged.events)[record.attempt_id()];
-  if (commit_sequence == 0) return;
+  if (commit_sequence == 0 || commit_sequence > merged.events.size()) return;
+  const uint32_t epoch_number = merged.events[commit_sequence - 1].epoch_number();
   const auto events = merged.events | std::views::take(commit_sequence - 1);
   std::set<uint64_t> absent_sequences;
   for (const proto::CatalogEvent& event : events) {
-    if (ends_recovery(event))
+    if (ends_recovery(event) && event.epoch_number() == epoch_number)
       absent_sequences = {event.absent_sequences().begin(), event.absent_sequences().end()};
   }
   EventValues values;
   for (const proto::CatalogEvent& event : events) {
-    if (!absent_sequences.contains(event.sequence())) replay_event(event, values);
+    // Without a list, which an earlier release or a lost record withholds, only the events of the
+    // same epoch are certain. Release 0.1.0 had neither epochs nor digests.
+    const bool was_present =
+        absent_sequences.empty()
+            ? event.epoch_number() == epoch_number && !event.previous_digest().empty()
+            : !absent_sequences.contains(event.sequence());
+    if (was_present) replay_event(event, values);
   }
   // That catalog had the withdrawn names of an omitted batch only if it had a name tombstone.
   for (const BatchRecord& other : list_committed_batches(values)) {

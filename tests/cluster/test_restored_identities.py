@@ -289,8 +289,12 @@ def test_batch_whose_restore_is_lost_rejoins_its_freezes(cluster, tmp_path, has_
     assert samples == [["A", "B"], ["A", "B"], ["B"]]
 
 
-@pytest.mark.parametrize("is_withdrawal_lost", [True, False])
-def test_returned_withdrawal_reaches_a_superseded_batch(cluster, is_withdrawal_lost):
+@pytest.mark.parametrize(
+    ("is_withdrawal_lost", "is_recovery_lost"), [(True, False), (False, False), (True, True)]
+)
+def test_returned_withdrawal_reaches_a_superseded_batch(
+    cluster, is_withdrawal_lost, is_recovery_lost
+):
     """Regression test for W228. The catalog that ingests "b" lacks the commit of "a", and so the
     withdrawn name S."""
     ingest_samples(cluster, "a", ["A", "S", "U"])
@@ -300,8 +304,34 @@ def test_returned_withdrawal_reaches_a_superseded_batch(cluster, is_withdrawal_l
         paths += list_last_event_records(cluster)
     cluster.run_command("freeze", "create", "later")
     contents = recover_without_copies(cluster, paths)
+    recovery_paths = list_last_event_records(cluster)
     contents |= recover_without_copies(cluster, ingest_samples(cluster, "b", ["B", "S", "V"]))
     ingest_samples(cluster, "c", ["C", "U", "V"])
     cluster.run_command("withdraw", "--yes", "U", "V")
-    recover_with_files(cluster, contents)
+    if is_recovery_lost:
+        cluster.stop_cluster()
+        for path, content in contents.items():
+            path.write_bytes(content)
+        cluster.start_cluster()
+        recover_without_copies(cluster, recovery_paths)
+    else:
+        recover_with_files(cluster, contents)
     assert sorted(list_samples(cluster)) == ["A", "B", "C"]
+
+
+@pytest.mark.xfail(reason="L97", strict=True)
+def test_name_that_is_reused_after_a_recovery_outlasts_two_lost_withdrawals(cluster):
+    """The first recovery lists no absent event, like one of an earlier release."""
+    ingest_samples(cluster, "a", ["A", "S", "U"])
+    cluster.run_command("withdraw", "--yes", "S")
+    cluster.wait_for_chunks()
+    recover_without_files(cluster, [])
+    ingest_samples(cluster, "b", ["B", "S", "V"], "--allow-reused-names")
+    paths = []
+    for name in "UV":
+        cluster.run_command("withdraw", "--yes", name)
+        paths += list_last_event_records(cluster)
+    ingest_samples(cluster, "c", ["C", "U", "V"], "--allow-reused-names")
+    cluster.run_command("withdraw", "--yes", "--allow-reused-names", "U", "V")
+    recover_without_copies(cluster, paths)
+    assert list_samples(cluster, "--batch=b") == ["B", "S"]
