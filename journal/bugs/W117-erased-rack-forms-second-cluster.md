@@ -33,7 +33,8 @@ Status: fixed.
 
 - **Cost.** The coordinator's unit can write to `/etc/fidelis`. A new cluster needs its standbys, and writable tokens, or else
   `recover-catalog --allow-incomplete`. Erased hosts become a new cluster only after their files are installed again. One field in the supervisors' report.
-  A coordinator that restarts before the first admission must hear from all 7 again, and an ordinary recovery no longer starts a new cluster without one of them.
+  A coordinator that restarts before the first admission must hear from all 7 again, and an ordinary recovery no longer starts a new cluster without one of them,
+  or after 4 voters have lost their etcd data before any node has run.
 - **Limit.** Installing all 7 voters from `site/` on empty disks is a new deployment. Those files name the present standbys, so the first fix applies.
 
 **Regression tests.**
