@@ -13,11 +13,13 @@ Status: fixed.
 - **Correction.** The first version raised the least limit of 60,000 generated samples from 128M, where they took 90 MiB, to 143M, and failed M2's test. The bytes per sample were measured on such records, with their
   context, so only the part beyond a fifth of that term is added.
 - **Second correction.** A site counted with the mean size of its block, which depends on the limit, so M30's test saw the named limit refused. Each site is now measured.
+- **Remainder,** which another model found, and fixed. A query without cells and INFO was not measured, although IDs and alleles are context too: 60 adjacent IDs of 800 kB took 122 MiB at 64M.
+  Every scan with context is now measured, so `count`, `calls` and `score` with an explicit limit also read their sites twice.
 - **Rejected, without a build.** Keeping only the fields of calls in the context: the later records would be decoded twice, their compressed bytes would remain, and GT alone still grows with
   the samples and the density, so the count is needed anyway. Refusing at the block that exceeds the limit: that fails after part of the output.
 - **Cost.** With an explicit limit, such a scan reads its site columns twice, and returns its first row after the first pass. That was not timed. More limits are refused. The later records count twice,
   for their compressed or staged cells, and a PGEN's packed calls count as unpacked. As for every term, the default limit is not checked.
 
-**Regression test,** with `grow_context`, `grow_context_of_batches`, `grow_narrowed_context` and `grow_context_info`, healthy and with 3 machines down:
+**Regression test,** with `grow_context`, `grow_context_of_batches`, `grow_narrowed_context`, `grow_context_info` and `grow_context_ids`, healthy and with 3 machines down:
 
 - `tests/cluster/test_least_limit.py::test_least_limit_is_kept`

@@ -248,6 +248,15 @@ def grow_context_info(cluster, directory):
     return [["view", "--split-alleles", "-G", "-Ou"]]
 
 
+def grow_context_ids(cluster, directory):
+    """Regression test for M44. The context of a query without cells and INFO has IDs too."""
+    records = (
+        f"chr1 {position} {'x' * 800_000} A AC . . . GT 0/1" for position in range(1000, 1060)
+    )
+    ingest_records(cluster, directory, ["S"], records)
+    return [["view", "--split-alleles", "-G", "--no-info", "-Ou"]]
+
+
 def run_query(cluster, directory, arguments, *options):
     """Returns the result, whose stderr ends with the peak in KiB, and the digest of the rows."""
     path = directory / "output"
@@ -298,6 +307,7 @@ def find_excess(cluster, directory, arguments, expected_digest):
         grow_context_of_batches,
         grow_narrowed_context,
         grow_context_info,
+        grow_context_ids,
     ],
 )
 def test_least_limit_is_kept(directory, start_cluster, grow_input):

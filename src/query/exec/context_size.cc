@@ -137,10 +137,7 @@ class ContextMeter {
 
 Result<MemoryTerm> measure_context(ScanResources& resources, const ScanPlan& plan) {
   const std::span batches = plan.snapshot.batches;
-  const auto has_fields = [](const ScanBatch& batch) { return !batch.field_ids.empty(); };
-  if (!plan.includes_context ||
-      (std::ranges::none_of(batches, has_fields) && (plan.request.site_columns & kSiteInfo) == 0))
-    return MemoryTerm();
+  if (!plan.includes_context) return MemoryTerm();
   ScanPlan site_plan{.request = plan.request, .snapshot = plan.snapshot};
   site_plan.select_only_sites();
   Scan scan(FIDELIS_TRY(ScanExecution::create_execution(resources, std::move(site_plan))));

@@ -8,8 +8,8 @@
 namespace fidelis {
 
 /// Returns the peak memory of the context (matrix/row_block.h) of the blocks of `plan`. The
-/// manifests show neither the density nor the width of the records, so it reads the site columns
-/// if the context has cells or INFO. Errors: those of Scan::run_scan().
+/// manifests show neither the density nor the width of the records, so it reads the site columns.
+/// Errors: those of Scan::run_scan().
 Result<MemoryTerm> measure_context(ScanResources& resources, const ScanPlan& plan);
 
 }  // namespace fidelis
