@@ -7,6 +7,6 @@ Status: fixed.
 - **Cause.** A restore keeps the time of the batch's first commit, so the withdrawn batch counted as the later one.
 - **Fix.** A withdrawn batch replaces nothing if a run has listed it while the cluster still had the other batch.
 - **Rejected.** Comparing the commit sequences first: a catalog that returns to an old copy uses them again, which was a remainder of W220. Comparing with the time of the last run without a loss was built first, and served a replaced batch after a step of the clocks.
-- **Cost.** A new field in `BackupBatch`.
+- **Cost.** A new field in `BackupBatch`. A snapshot of an earlier version that already records the loss does not say which batch came first. The restore then still leaves the batch out and names `--batch`, also beside an unrelated withdrawn batch whose names are lost.
 
 **Regression test.** `tests/cluster/test_restore_comparisons.py::test_restore_serves_a_batch_that_was_restored_after_its_replacement`

@@ -31,6 +31,7 @@ Status: fixed.
 - **Fifth fix.** A model restored a backup to a new deployment, created a freeze, and lost the record of a restored batch's commit before the next backup. No backup had that commit's digest, so the batch
   counted as one of an earlier deployment, and left the freeze. A freeze now lists its restored batches and their positions, at about 14 bytes each. After the upgrade, one event per earlier freeze adds that list, and another one a batch that was left out then and has returned.
   Where the record was lost before the batch was listed, the catalog and the backup equal those of a batch that this cluster never had, so no rule is right for both.
+  A merge of two histories, of which only the discarded one has that event and only the kept one has restored a member, adds a `.recovered-` copy of the freeze without that member, and warns. The freeze itself stays right.
 
 **Regression tests.**
 
