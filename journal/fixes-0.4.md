@@ -84,7 +84,7 @@ A second run showed that it also required a mask's refusal in a row that `--non-
 | Outages and withdrawals | W224 | T7, D113, S94 | W221's last changes; Ctrl-C during the new waits |
 | Backups and operators' commands | S84 | W220 | W120; a blocked drain; any of them under machine faults |
 
-## The final check
+## The check of 146df478
 
 A tester who wrote none of the code recorded 9,791 requests at 146df478, in 6 runs under 27 faults and 11 outages, one with 208 nodes. It found no violation, and briefly retested W223, W224, W127, D113 and T7.
 Its model has only biallelic SNPs, and the runs drew no corruption and no hung or read-only disk. Not covered: DUR4, RCK3, COR1, COR2, AVL7, BAK4, CAT5, CAT8, CAT10, WDR9, FRZ4, SEC1, SEC2, SEC7, most of OPS,
@@ -99,7 +99,40 @@ the upgrades, Python, C++, and most promises on files and cells. The promise che
 At 72c7b564, 215 of the 219 scripts of the known bugs pass. Those of S84 and H122 show the halves that the decisions leave, and those of W116 and W118 read a row that S58 hides.
 Of their controls, W116's fails likewise, and W148's gets the refusal of an undecided bound.
 
-The fixes of D117 and W225 followed that check. **No tester has run** those two, the last changes for M44, S94, W220, W221 and D115, or the undoing of S84's second fix.
+## Testers of e9776e7b
+
+CI refused that commit for [T18](bugs/T18-descriptor-closed-during-listing.md). The testers also got the fixes that had followed the check of 146df478.
+
+| Part | New bugs | Remainders | What held | Not run |
+|---|---|---|---|---|
+| The core | L98 | L96, L97 | 10,131 recorded answers and 111 scenario checks under about 78 faults, in 10 runs, one with 208 nodes. 83 of 84 histories of reused names; the checker exempts a documented merge rule that two of them showed | Reference blocks under faults; faults of a backup's target under load |
+| Clients | | W221, W222, D115, M44 | 2,840 queries before and after an erasure; 2,365 Dask arrays; 1,344 queries of a long-lived client. 26 queries differed from those before the withdrawal: 6 were examined and right | S94's refusal; C++; PGEN |
+| Operators' tools | D118, D119 | W117, W167, D107 | 299 steps of random sequences; 10 killed backups or restores of 0.3.0, continued; D117 and S84 | A mix of etcd 3.4 and 3.5 |
+
+The core's model has triallelic records, indels, and haploid and phased calls, and its faults include corruption and hung disks. Many promises were checked by one scenario only.
+Covered in part: B2 to B6, DUR7, CAT8, OPS8, RCK8 and WDR4. Not covered: CAT10, SEC1, SEC7, OPS9, OPS10, OPS13, the upgrades, Python, C++, tables, and most promises on files and cells.
+
+| Review of | Regressions | Remainders |
+|---|---|---|
+| Contigs, filters and first starts | W117, W221 | W117, W221 |
+| Recoveries and restores | W228, W229, L96, W220 | L96, W167 |
+| The corrections of the first, with W222, D115 and M44 | None | None |
+| The corrections of the second | W228, D119, W167 | |
+
+**No tester has run** the last change for W228 (808380e3), which one only read; its author ran that tester's script. The records precede all of these fixes.
+W226 was found by its fixer. The tests of clock steps and the unit test of W229 were not seen to fail, although the scripts that they follow did.
+
+### Races in tests
+
+A model searched the tests for T18's mistake and others, and changed these by reading; none had failed. A second model compared the changes, and found none less strict.
+
+| Race | Change |
+|---|---|
+| `Path.rglob` raises if a directory vanishes, as etcd's do after a start, a recovery or a drain | Six listings name their directories, or skip a deleted one |
+| A record's `.tmp` file is renamed between a listing and its reading | `list_event_records` omits it, and two searches stop the cluster first |
+| Two deployments draw the same address prefix | The prefix is reserved |
+
+At e9776e7b, the Python tests passed once whole and 1,665 of them again, at load averages of up to about 500. They also passed whole at 769c36ca.
 
 ## Changed tests
 
@@ -207,18 +240,20 @@ By the medians a gene is 19% slower, a genome 13%, `count` 23%, `score` 30% and 
 - **Not timed:** a region's search of all earlier records in a batch with FORMAT/LEN until an erasure (S44), the context of 200 bases before each indel (W152),
   and limits below 512M (M37 to M42).
 - **Availability.** A large query can wait for a series of withdrawals (H170), and any query's first row waits for the search of private records (H167). A query waits 5 minutes for silent coordinators (T7).
-  A recovery keeps a pause, so `wait` then blocks (D107). A distant reader can delay a stripe's next erasure by 60 s (H144). A too wide ingest waits for its second layout (L92). An erasure waits, and a drain fails, while no target keeps the promised margins. A first start needs all but 3 standbys.
+  A recovery keeps a pause, so `wait` then blocks (D107). A distant reader can delay a stripe's next erasure by 60 s (H144). A too wide ingest waits for its second layout (L92). An erasure waits, and a drain fails, while no target keeps the promised margins. A first start needs all but 3 standbys, and two rare ones a forced recovery (W117).
 
 ## Leads
 
 The tried ones are recorded by area: [placement](leads-margins.md), [the catalog](leads-recovery.md), [backups](leads-backup.md), [security](leads-security.md), [outages](leads-outages.md),
 [memory](leads-memory.md), [cells](leads-cells.md) and [outputs](leads-recipes.md). The testers left these untried:
 
-- S78 may leave a lower margin after machines return. `check-stop` beside a restripe without stripes. Writes during a slow cold start still fail after 30 s.
-- W117 with 4 reinstalled voters and 3 that are off. H166 through a move of voters between racks.
-- BAK12's refusal counts only new directories, so an ingest was once accepted beside unreadable batches. A node that cannot connect to others stays a transfer target. S29.
-- A pause in the history that loses a merge. A batch that is restored to a redeployed cluster and then loses its commit record may leave its freeze. A restore without a backup after the replacement's withdrawal (W220).
-- A backup or restore of 0.3.0 that is killed and continued by 0.4.0. Redeploying a site of 0.3.0, which has no first-start tokens. A cluster that mixes etcd 3.4 and 3.5.
+- L98 through full or read-only disks. L97 with forked histories. A restripe in a forked history. Writes during a slow cold start still fail after 30 s.
+- A plain recovery when all copies of the last record are damaged before its watermark. A forced one then dropped a withdrawal without a warning, until the records were readable again.
+- H166 through a move of voters between racks. A node that cannot connect to others stays a transfer target. S29.
+- A restore without a backup after the replacement's withdrawal (W220). Two ingests of one second that are restored from different backups (L96). A pause or `accept-damage` of 0.3.0 through an upgrade and a recovery.
+- With 4,000 adjacent `T>TT` records, the search for distant shifts took over 20 s. After a key is renamed, an open dataset fails with an unclear message.
+- GRCh37's accession of X matches on `XY` in a GRCh38 store without `X`. An ingest accepts, in either order, a mislabelled batch with records on 23 and X whose 23 is shorter than 130 Mb (D116).
+- Redeploying a site of 0.3.0, which has no first-start tokens. A cluster that mixes etcd 3.4 and 3.5.
 - Seen once each: VEP's row of an untrimmed biallelic indel is in no batch, and a duplicate part that is fenced reports that its batch was aborted.
 - A single placeholder length on `24`; assumed calls on a bird's W. A first withdrawal whose count of an earlier, undeclared batch fails only warns, and its private rows stay (S94).
 - `test_defragmentation_waits_for_free_space` failed once at a load of 300, because etcd members exited. Under stalls, one member's database grew by 1.5 MiB after the test had left it 3 MiB: a write beside a large value copies

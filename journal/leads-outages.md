@@ -21,6 +21,6 @@
 | W117 with 4 reinstalled voters and 3 that are off | An ordinary recovery, and an admission beside a standby's membership | Both showed, and are fixed with W117 |
 | An ingest beside a batch that 3 new directories and another fault leave unreadable | A machine that is down, and lost chunk files | Open as D118 |
 | A pause in the history that loses a merge | A fork with a pause in the shorter history | Open as D107 |
-| `check-stop` beside a restripe | Read | It considers the widths of open ingests, and not that of a restripe. Not run |
-| S78 may leave a lower margin after machines return | Nothing | Untried |
+| `check-stop` beside a restripe | Three stages of a restripe, one without stripes | Its answers were right. By reading, it considers the widths of open ingests, and not that of a restripe |
+| S78 may leave a lower margin after machines return | 24 rounds on 10 to 23 machines, with the margins from the chunk files | No promised margin was lower after `wait`. Before it, open as L98 |
 | Slow disks beside wrong parity; H106; H97; H40; H104; S59; H95; the size limits; paused racks during a scan or a backup; restripes beside withdrawals | Nothing | Untried here |

@@ -1,6 +1,6 @@
 # W167: a restored batch left its freezes for good
 
-Status: fixed.
+Status: open. It is fixed but for two cases with the freezes of an earlier version.
 
 - **Found by** a model that tested backup and restore.
 - **Symptom.** After a forced recovery had omitted a batch, `backup restore --batch` returned it. Its freezes answered without it.
@@ -30,8 +30,13 @@ Status: fixed.
   - Where that is unknown, the freeze lists the batch as undecided, and `--backup-origin` decides at the restore. The cost is three new fields.
 - **Fifth fix.** A model restored a backup to a new deployment, created a freeze, and lost the record of a restored batch's commit before the next backup. No backup had that commit's digest, so the batch
   counted as one of an earlier deployment, and left the freeze. A freeze now lists its restored batches and their positions, at about 14 bytes each. After the upgrade, one event per earlier freeze adds that list, and another one a batch that was left out then and has returned.
-  Where the record was lost before the batch was listed, the catalog and the backup equal those of a batch that this cluster never had, so no rule is right for both.
+- **Remainder.** Where the record was lost before the batch was listed, the catalog and the backup equal those of a batch that this cluster never had, so no rule is right for both.
   A merge of two histories, of which only the discarded one has that event and only the kept one has restored a member, adds a `.recovered-` copy of the freeze without that member, and warns. The freeze itself stays right.
+  That case has no test. Untried: `merge_freeze()` could skip a write that keeps the freeze's ID.
+
+**Test,** which is expected to fail:
+
+- `tests/cluster/test_stored_restoration.py::test_stored_freeze_keeps_a_batch_whose_commit_was_lost_before_the_upgrade`
 
 **Regression tests.**
 
