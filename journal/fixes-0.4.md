@@ -207,7 +207,7 @@ A third comparison, with a rewritten script for the same store. The last three r
 By the medians, `count` is now 8% slower, `score` 12% and an erasure 16%. Until an erasure, the three queries take 1.5, 1.8 and 1.3 times as long. S58's search for private records is the likely cause,
 which was not isolated. For one sample that search grows with the batch.
 
-The last comparison, with another region and other weights than before:
+A fourth comparison, with another region and other weights than before:
 
 | Step | 59e34c3b | 01228411 |
 |---|---|---|
@@ -224,6 +224,22 @@ The last comparison, with another region and other weights than before:
 
 By the medians a gene is 19% slower, a genome 13%, `count` 23%, `score` 30% and an erasure 20%; the ranges of the genome and of `count` overlap. Until an erasure the three queries take
 1.3, 1.8 and 1.6 times as long. The causes were not isolated, and the larger benchmarks of docs/performance.md were not repeated.
+
+The last comparison, again with another region and other weights:
+
+| Step | 59e34c3b | 6a6aca99 |
+|---|---|---|
+| The three ingests | 5,588, 4,238, 4,047 | 4,046, 4,191, 3,839 |
+| `wait` | 1,381, 1,537, 1,421 | 1,325, 1,223, 1,367 |
+| `view -Ou` of 200 kb | 92, 91, 84 | 84, 91, 83 |
+| `view -Ou` of one sample | 56, 54, 55 | 63, 68, 50 |
+| `count` | 93, 92, 94 | 109, 108, 103 |
+| `count --memory-limit 2G` | 90, 96, 94 | 116, 122, 110 |
+| `score` of the SNPs among every fifth allele | 155, 145, 154 | 192, 184, 172 |
+| A withdrawal and its erasure | 2,548, 2,562, 2,368 | 2,958, 2,644, 2,755 |
+
+By the medians `count` is 16% slower, or 23% with a limit, `score` 19% and an erasure 8%. The ranges of the ingests, the gene and the genome overlap.
+In one run on a loaded machine, M44's last fix cost a `count` of 960,000 records with a limit 38% more CPU time.
 
 - **Undefined AF.** In real joint calls split into batches, 420 of 6,109 alleles of 1000 Genomes lose their AF, 1 of 849 of Hail's, 7 of 115 of cyvcf2's and 0 of 17 of Glow's. None had
   lacked it. [Another split](leads-cells.md) gives 303, 1, 10 and 1, and has figures with `--callable`. One undecided row fails a query with a bound of AF, which is likely for whole genomes of large cohorts, and no option skips such rows.
